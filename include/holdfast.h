@@ -230,6 +230,12 @@ const unsigned char *hf_over_flag(const hf_section *section);
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
 /* For holdfast.hpp alone: a pointer's room that is this thread's own, and at first NULL. */
 void *hf_thread_slot(void);
+/* For the same: until the guard ends, a fault in this mapping is noted, and opens its page. A handler
+ * for SIGSEGV does that, and passes other faults on. NULL if the process has too many guards. */
+typedef struct hf_guard hf_guard;
+hf_guard *hf_guard_begin(void *start, size_t len);
+int hf_guard_has_faulted(const hf_guard *guard);
+void hf_guard_end(hf_guard *guard);
 /* For a binding: fails the try as HF_INVALID, in these words. */
 hf_status hf_refuse(hf_section *section, const char *why);
 /* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins

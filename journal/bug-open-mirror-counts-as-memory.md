@@ -1,15 +1,18 @@
-# open-mirror-counts-as-memory: the mirror of an open section counts in full
+# open-mirror-counts-as-memory: the mirror of an open section counted in full
 
-**Open.**
-
-**How it shows.** A writing section has used `->`, and has not ended. If the program calls `mlockall(MCL_CURRENT)` now, the system fills the section's mirror, which is as long as the space. That can end the process for lack of memory.
-With `vm.overcommit_memory=2`, each such mirror counts in full against the machine's limit. Neither was run. An `mlockall` before the section does no harm.
+**Fixed up to 8,192 separate stretches of pages in a process. Open beyond.**
 
 **Found by.** Reading [the fix](bug-mirror-counts-as-memory.md) that left it.
 
-**Cause.** The whole mirror is writable.
+**How it showed.** While a writing section that had used `->` was open, `mlockall(MCL_CURRENT)` would fill its mirror, which is as long as the space. `ulimit -d` and `vm.overcommit_memory=2` counted all of it.
 
-**Tried.** Nothing was built. Opening only the pages that are touched would take up to two mappings for each, and a process gets about 65,000. So a wide section would still have to open all.
-And each `->` to a new page would be a system call that can fail, also in a destructor, which is how [an earlier fix](bug-ptr-part-retry.md) ended processes.
+**Cause.** The whole mirror was writable.
 
-**Test.** `an_open_section_counts_only_for_what_it_touches`, which is expected to fail.
+**Fix.** Only the pages that hold copies are (`reservation.hpp`). If the system refuses one, its copy goes to the heap, so `->` has no new way to fail.
+
+**Cost.** That of [ptr-reads-outside](bug-ptr-reads-outside.md), which has the same fix.
+
+**Why the rest is open.** Each stretch takes two mappings, and a process gets about 65,000. So beyond 8,192, a new page is joined to the nearest stretch, and the gap counts too.
+Putting those pages on the heap instead would [refuse wholes](bug-ptr-whole-refused.md) in wide sections that work today. That is done only under a `ulimit -d` that has no room for the gaps.
+
+**Test.** `cpp::an_open_section_counts_only_for_what_it_touches`. The rest: `a_very_wide_section_counts_only_for_what_it_touches`, expected to fail.

@@ -8,13 +8,18 @@
 
 **Fix.** `read_only_copies.hpp` notes where each byte was lent first, and that place wins for the whole try.
 
-**Cost.** A read-only `->` takes 12.5 ns instead of 6.5 on a page that the try has met, and 39 instead of 30 in a scan of 100,000 objects (one run, on a busy machine).
+**Cost.** On a page that the try has met, a read-only `->` takes 4.1 to 6.2 ns, where 0.2.0 took 3.3 to 3.6 (three runs in turn, on a busy machine). A first version, which set a bit for each byte, took 7.7 to 7.9. In a scan of 100,000 objects the difference is within the noise. Each page's copy takes 1 KiB more.
 
 **Test.** `cpp::an_arrow_reaches_all_of_its_object_at_one_address`.
 
 ## read-only-whole-apart
 
 If a part comes first, and then a whole that crosses pages, each keeps its address but the whole does not lie around the part. Nor may it lie around a part that ends in a flexible array or one of one, or whose derived classes add over 512 bytes. The values are right; only a comparison of `&part->x` with `&whole->part.x` is wrong.
-A mirror of the space, as writing sections have, would cure it. An earlier attempt at these fixes made a read-only `->` cost 5 to 16 times the CPU, and a mirror has such a price: system calls for each section, and a fault for each page.
+
+| tried | result |
+|---|---|
+| Keep the copies in a mirror, as writing sections do | Built. A cached section that visits ten pages took 140 to 151 µs of CPU instead of 17 to 20, and a scan 67 to 70 ns for each object instead of 26 to 29. Each page takes a system call under a lock that all threads share. Not kept. |
+| Refuse the whole | Reasoned. It fails `p->x` followed by `p.borrow(n)`, in programs that compare no addresses. |
+| Run again with a mirror | That gave writing sections [a crash and an endless loop](bug-ptr-part-retry.md). |
 
 **Test.** `cpp::a_read_only_whole_across_pages_lies_around_its_part`, expected to fail.

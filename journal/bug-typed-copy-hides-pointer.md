@@ -1,9 +1,16 @@
-# typed-copy-hides-pointer: a local block's address is saved in a struct's array of numbers (open)
+# typed-copy-hides-pointer: a local block's address is saved in a struct's array
 
-**Found by** a model testing the fixes to C++. Release 0.2.0 refused it.
+**Fixed where the space has the only pointer to the block. Open where the process keeps one too.**
 
-**Cause.** A struct's copy used to be searched word by word for addresses of blocks that the section had allocated. That took stale padding for pointers, so it is now [searched by its type](bug-typed-pointer-slips.md), which leaves out arrays of numbers and bytes.
+**Found by** a model testing the fixes to C++. Release 0.2.0 refused both.
 
-**Why it is open.** Single 8-byte numbers are searched again. The unused part of an array holds stale bytes, as padding does, so searching it would bring back the false refusals.
+**Cause.** A struct's copy used to be searched word by word for addresses of blocks that the section had allocated. That took stale bytes for pointers, so it was [searched by its type](bug-typed-pointer-slips.md) instead, which leaves out arrays of numbers and bytes.
 
-**Test.** `a_local_pointer_that_is_copied_as_bytes_is_not_saved`. It is expected to fail.
+**Fix.** All of the copy is searched again. An address in an array or in padding counts only if nothing in the process leads to its block: a stale address belongs to a block that some local owner keeps, and a forgotten `plain::shared` to one that none does.
+Only memory that the try has written can lead to its blocks, so `UndoLog::orphans` traces from there, as a garbage collector would.
+
+**Cost.** A look at each word that is copied in, as in 0.2.0. A section that saves such an address also reads through the local blocks that it keeps. One that leaks a block, and saves its stale address, is refused.
+
+**Why the rest is open.** For a block that is kept, the right and the wrong program store the same bytes into the same type. Clearing every variable of a twin first would remove the stale addresses of the stack, but not those in older memory or in a buffer that is used twice.
+
+**Test.** `plain::a_pointer_to_the_processs_own_memory_is_not_saved`, in its case `a_new_blocks_address_in_a_structs_array`. The rest: `a_local_pointer_that_is_copied_as_bytes_is_not_saved`, expected to fail.

@@ -26,6 +26,8 @@ extern "C" {
 // Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer. If it outlives the body
 // even so, `make_local` is called on it then.
 bool holdfast_plain_may_borrow(void *container, std::size_t len, void (*make_local)(void *)) noexcept;
+// Tells the running section, if any, that the elements of a local container go to another. `to` is null if they go into the space.
+void holdfast_plain_before_move(void *to, const void *from) noexcept;
 }
 
 template <class Given, class Wanted>
@@ -55,6 +57,7 @@ class Placed : public Base {
   Placed(const Other &other) : Base(other.begin(), other.end()) {}
   template <class Other, std::enable_if_t<std::is_same_v<Other, Local>, int> = 0, class = void>
   Placed(Other &&other) : Base(std::make_move_iterator(other.begin()), std::make_move_iterator(other.end())) {
+    note_move(this, is_in_space(this), other);
     other.clear();
   }
 
@@ -64,7 +67,10 @@ class Placed : public Base {
   Placed &operator=(Other &&other) {
     if constexpr (std::is_same_v<Other, Base>) return take(other);
     Base::operator=(std::forward<Other>(other));
-    if constexpr (std::is_same_v<Other, Local>) other.clear();
+    if constexpr (std::is_same_v<Other, Local>) {
+      note_move(this, this->get_allocator() != Allocator(), other);
+      other.clear();
+    }
     return *this;
   }
   Placed &operator=(std::initializer_list<typename Base::value_type> elements) {
@@ -89,7 +95,16 @@ class Placed : public Base {
   friend void swap(Placed &one, Placed &other) noexcept { one.swap(other); }
 
  private:
+  template <class Source>
+  static void note_move(void *to, bool is_into_space, const Source &source) noexcept {
+    if constexpr (std::is_same_v<Source, Base>) {
+      if (is_in_space(std::addressof(source)) || source.get_allocator() != Allocator()) return;
+    }
+    if (!source.empty()) holdfast_plain_before_move(is_into_space ? nullptr : to, std::addressof(source));
+  }
+
   Placed &take(Base &source) {
+    note_move(this, this->get_allocator() != Allocator(), source);
     // Asked first, since `source` may be a part of an element that the assignment destroys.
     const bool crosses = this->get_allocator() != source.get_allocator();
     Base::operator=(std::move(source));
@@ -106,6 +121,7 @@ class Placed : public Base {
 
   // Borrowing a buffer in the space lets std::swap and the algorithms neither copy nor invalidate it.
   static Allocator allocator_at(void *place, const Base &source) noexcept {
+    note_move(place, is_in_space(place), source);
     return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_may_borrow(place, sizeof(Base), make_local))));
   }
 };

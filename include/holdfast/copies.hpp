@@ -58,7 +58,7 @@ class Copies {
 
   // Where the program finds these bytes, up to date, for one expression.
   __attribute__((always_inline)) View lend(hf_addr addr, std::size_t len, std::size_t alignment, Reach reach) {
-    const View view = reach.is_beyond_size() ? make_with_reach(addr, len, alignment, reach) : find_or_make(addr, len, alignment);
+    const View view = __builtin_expect(reach.is_beyond_size(), false) ? make_with_reach(addr, len, alignment, reach) : find_or_make(addr, len, alignment);
     ++loans_;
     return view;
   }
@@ -75,12 +75,8 @@ class Copies {
     write_back(0, SIZE_MAX);
     // So that a change to one is refused, like any other.
     read_only_.each([this](hf_addr addr, std::size_t len, unsigned char *now, const unsigned char *before) { write_changes(addr, len, {now, before}); });
-    hf_addr next = HF_SPACE_BASE + space_bytes_;
-    for (auto entry = pages_.rbegin(); entry != pages_.rend(); next = (entry++)->first) {
-      look_for_overrun(*entry->second, 0, HF_PAGE_SIZE);
-      const hf_addr end = entry->first + HF_PAGE_SIZE;
-      if (mirror_ && mirror_->was_touched(end - HF_SPACE_BASE, next - end)) refuse_overrun();
-    }
+    for (const auto &entry : pages_) look_for_overrun(*entry.second, 0, HF_PAGE_SIZE);
+    if (mirror_.was_overrun(pages_)) refuse_overrun();
   }
 
  private:
@@ -108,7 +104,7 @@ class Copies {
     // The second has the bytes of freed blocks too.
     ByteSet held, ever_held;
     unsigned char *now;
-    // If there is no Mirror.
+    // If the Mirror has no place for it.
     Buffer mirror;
     unsigned char before[HF_PAGE_SIZE];
 
@@ -121,9 +117,8 @@ class Copies {
   };
 
   static constexpr std::size_t granule_bytes = 16;
-  // What a Page has where it holds no copy, so that a write there shows. This much after each copy is always watched so.
+  // What a Page has where it holds no copy, so that a write there shows.
   static constexpr unsigned char filler = 0xa5;
-  static constexpr std::size_t watched_bytes = 256;
   static constexpr std::size_t neighbourhood_bytes = 1 << 20;
 
   // The range is the program's, and may be anything.
@@ -173,7 +168,7 @@ class Copies {
       after_free(0, SIZE_MAX);
       return;
     }
-    if (mirror_ && !pages_.empty()) mirror_->clear();
+    mirror_.clear();
     page_table_.clear();
     pages_.clear();
     apart_.clear();
@@ -190,7 +185,7 @@ class Copies {
   // The quick ways, for an aligned object on one page that the try has met.
   __attribute__((always_inline)) View find(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (!is_ordinary(addr, len, alignment)) return {};
-    if (is_read_only_) return {read_only_.find(addr, len), nullptr};
+    if (unsigned char *const copy = read_only_.find(addr, len, alignment); __builtin_expect(!!copy, true)) return {copy, nullptr};
     if (Page *const page = page_that_holds(addr, len)) return View{page->now, page->before} + addr % HF_PAGE_SIZE;
     return find_in_place(addr, len);
   }
@@ -207,7 +202,7 @@ class Copies {
     Page &page = **found;
     const std::size_t offset = addr % HF_PAGE_SIZE;
     if (!page.held.has_all(offset, len)) {
-      if (!apart_.empty() || page.held.has_any(offset, len) || offset + len + watched_bytes > HF_PAGE_SIZE) return {};
+      if (!apart_.empty() || page.held.has_any(offset, len)) return {};
       look_for_overrun(page, offset, offset + len);
       check(read_own(addr, page.now + offset, len));
       page.hold(offset, len);
@@ -259,7 +254,7 @@ class Copies {
     Span span{addr - reach.before, addr + len + reach.after};
     // No block begins or ends within a granule.
     const bool leaves_granules = span.start / granule_bytes != addr / granule_bytes || (span.end - 1) / granule_bytes != (addr + len - 1) / granule_bytes;
-    const Span space{HF_SPACE_BASE, HF_SPACE_BASE + space_bytes_};
+    const Span space = whole_space();
     if (reach.tail != Tail::none || leaves_granules) span = extents_.around(section_, {addr, addr + len}, reach, space);
     if (is_read_only_ && reach.tail == Tail::none) {
       if (read_only_.has_margin(std::max(addr - span.start, span.end - addr - len))) {
@@ -270,8 +265,7 @@ class Copies {
       // Neighbours share their copy, or each element of an array would have a long one.
       span = extents_.widen(section_, addr, span, (reach.before + reach.after + len + HF_PAGE_SIZE) / HF_PAGE_SIZE * HF_PAGE_SIZE, space);
     }
-    if (!is_read_only_) ask_for_mirror();
-    if (!is_read_only_ && !mirror_ && leaves_granules) span = with_neighbours(addr, span, space);
+    if (!is_read_only_ && leaves_granules && !mirror_.reserve(span, space)) span = with_neighbours(addr, span, space);
     // Packed records overlap each other's reach, and so must stay in their places.
     if (!is_read_only_ && addr % alignment != 0 && alignment <= sizeof(long)) alignment = 1;
     span = {span.start + (addr - span.start) % alignment, std::max(span.end, addr + len)};
@@ -295,19 +289,29 @@ class Copies {
     return known;
   }
 
-  void ask_for_mirror() {
-    if (!mirror_ && pages_.empty() && apart_.empty()) mirror_ = Mirror::make(space_bytes_);
+  Span whole_space() const noexcept { return {HF_SPACE_BASE, HF_SPACE_BASE + space_bytes_}; }
+
+  // Null unless all these pages can lie side by side.
+  unsigned char *place_across_pages(hf_addr addr, std::size_t len) {
+    std::uintptr_t wanted = 0;
+    bool agree = true;
+    each_page(addr, len, [&](Page &page, hf_addr start, std::size_t, std::size_t) {
+      const std::uintptr_t place = reinterpret_cast<std::uintptr_t>(page.now) + (addr - start);
+      agree = agree && (!wanted || wanted == place);
+      wanted = place;
+    });
+    return agree ? mirror_.open({addr, addr + len}, whole_space(), reinterpret_cast<unsigned char *>(wanted)) : nullptr;
   }
 
   // Adds what the copies so far lack.
   View copy_in_place(hf_addr addr, std::size_t len, std::size_t alignment) {
     if (addr - HF_SPACE_BASE > space_bytes_ - len) return {};
-    ask_for_mirror();
-    unsigned char *const mirrored = mirror_ ? mirror_->at(addr - HF_SPACE_BASE) : nullptr;
-    View view{mirrored, mirrored};
+    View view{};
     if (is_in_one_page(addr, len)) {
       const Page &page = page_at(addr);
       view = View{page.now, page.before} + addr % HF_PAGE_SIZE;
+    } else {
+      view.before = view.now = place_across_pages(addr, len);
     }
     if (!view.now || !is_aligned(view.now, alignment)) return {};
     hf_addr filled = addr;
@@ -316,7 +320,6 @@ class Copies {
       filled = piece.end();
     });
     fill(filled, addr + len, view.now + (filled - addr));
-    if (mirror_) page_at(std::min(addr + len + watched_bytes, HF_SPACE_BASE + space_bytes_) - 1);
     return view;
   }
 
@@ -324,41 +327,44 @@ class Copies {
     if (from >= end) return;
     each_page(from, end - from, [this](Page &page, hf_addr, std::size_t first, std::size_t last) { look_for_overrun(page, first, last); });
     // Those between are overwritten whole.
-    page_at(from);
-    page_at(end - 1);
+    page_at(from, place);
+    page_at(end - 1, place + (end - 1 - from));
     check(read_own(from, place, end - from));
     while (from < end) {
       Page *const *const known = page_table_.find(from);
-      Page &page = known ? **known : add_page(from);
+      Page &page = known ? **known : add_page(from, place);
       const std::size_t offset = from % HF_PAGE_SIZE, len = std::min<std::size_t>(end - from, HF_PAGE_SIZE - offset);
       page.hold(offset, len);
       from += len;
+      place += len;
     }
   }
 
-  Page &page_at(hf_addr addr) {
+  // `place` is that of `addr`, if it has been opened already.
+  Page &page_at(hf_addr addr, unsigned char *place = nullptr) {
     Page *const *const known = page_table_.find(addr);
     if (known) return **known;
-    Page &page = add_page(addr - addr % HF_PAGE_SIZE);
+    if (!place) place = mirror_.open({addr, addr + 1}, whole_space());
+    Page &page = add_page(addr - addr % HF_PAGE_SIZE, place ? place - addr % HF_PAGE_SIZE : nullptr);
     std::memset(page.now, filler, HF_PAGE_SIZE);
     return page;
   }
 
-  Page &add_page(hf_addr start) {
+  Page &add_page(hf_addr start, unsigned char *place) {
     std::unique_ptr<Page> made(new Page);
-    if (!mirror_) made->mirror = Buffer(HF_PAGE_SIZE, HF_PAGE_SIZE);
-    made->now = mirror_ ? mirror_->at(start - HF_SPACE_BASE) : made->mirror.start();
+    if (!place) made->mirror = Buffer(HF_PAGE_SIZE, HF_PAGE_SIZE);
+    made->now = place ? place : made->mirror.start();
     return *page_table_.add(start, pages_.emplace(start, std::move(made)).first->second.get());
   }
 
   View copy_apart(hf_addr addr, std::size_t len, std::size_t alignment) {
     each_piece(addr, len, [&](Piece) {
-      if (mirror_ || is_in_one_page(addr, len)) {
+      if (addr % alignment != 0 || is_in_one_page(addr, len)) {
         throw Invalid("a try followed holdfast::Ptrs to overlapping objects, and the address of one is not aligned for its type; "
                       "align it, or use `*` for that one");
       }
-      throw Invalid("a try that follows a holdfast::Ptr to a part of an object, and then one to a whole that crosses pages, needs as many "
-                    "addresses as the space has bytes, and too few are free; follow the pointer to the whole first, or lift `ulimit -v` and `-d`");
+      throw Invalid("a try followed a holdfast::Ptr to a part of an object, and then one to a whole that crosses pages. The part is not aligned for its "
+                    "type, or the whole needs addresses around it and too few are free; follow the pointer to the whole first, or lift `ulimit -v`");
     });
     std::unique_ptr<Apart> made(new Apart{addr, len, Buffer(2 * len, std::max(alignment, alignof(std::max_align_t)))});
     const Piece whole = made->whole();
@@ -480,7 +486,7 @@ class Copies {
   ReadOnlyCopies read_only_;
 
   // A writing try's.
-  std::unique_ptr<Mirror> mirror_;
+  Mirror mirror_;
   std::map<hf_addr, std::unique_ptr<Page>> pages_;
   PageTable<Page *> page_table_;
   // By their start and end, so that each `->` need not visit all their pages.

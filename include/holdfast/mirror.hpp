@@ -2,82 +2,74 @@
 #ifndef HOLDFAST_MIRROR_HPP
 #define HOLDFAST_MIRROR_HPP
 
-#include <sys/mman.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
-#include <cstring>
 #include <memory>
+#include <vector>
+
+#include "reservation.hpp"
 
 namespace holdfast::detail {
 
-__attribute__((visibility("default"))) inline std::atomic<std::uint64_t> len_of_all_mirrors{0};
-
-// A range of the process's addresses that is as long as a space. Copies lie at their own offsets in it, so a part and its whole
-// share memory whichever comes first. Only the pages that are touched take memory.
-//
-// But all of it is writable, so the system counts all of it as the program's data, and `mlockall` fills all of it. That is why
-// none outlasts its section.
+// Copies lie as far from each other in it as their objects do in the space, so a part and its whole share memory whichever comes
+// first. It is one reservation for the whole space. Where addresses are too few for that, it has one around each place that the try visits.
 class Mirror {
  public:
-  // Null if the addresses cannot be had.
-  static std::unique_ptr<Mirror> make(std::uint64_t len) {
-    std::unique_ptr<Mirror> made(new Mirror(len));
-    if (!made->map()) made.reset();
-    return made;
-  }
-  Mirror(const Mirror &) = delete;
-  ~Mirror() {
-    if (start_ != MAP_FAILED) munmap(start_, len_);
-    len_of_all_ -= len_;
+  // Whether it has a place for these bytes, or could reserve one.
+  bool reserve(Span span, Span space) {
+    if (find(span, nullptr)) return true;
+    if (reservations_.size() == most_reservations) return false;
+    // The program needs room too: whole spaces get half of a process's addresses, or a quarter of `ulimit -v`.
+    const std::uint64_t allowance = std::min(quarter_of_limit(RLIMIT_AS), std::uint64_t{64} << 40);
+    std::unique_ptr<Reservation> made = reservations_.empty() ? Reservation::make(space, allowance) : nullptr;
+    if (!made) {
+      const std::uint64_t margin = std::clamp<std::uint64_t>(allowance / 256, 1 << 20, 1 << 30);
+      const Span around = whole_pages({std::max(span.start - margin, space.start), std::min(span.end + margin, space.end)});
+      made = Reservation::make(around, allowance + allowance / 4);
+    }
+    if (!made) return false;
+    reservations_.push_back(std::move(made));
+    return true;
   }
 
-  // Where a copy of the byte at this offset belongs.
-  unsigned char *at(std::uint64_t offset) const noexcept { return static_cast<unsigned char *>(start_) + offset; }
-
-  // Whether the program has read or written any of these pages, or of the first 4 MiB of them.
-  bool was_touched(std::uint64_t offset, std::uint64_t len) const noexcept {
-    // Under `mlockall`, and in some sandboxes, every page seems so.
-    return len > 0 && has_memory(offset, len) && !has_memory(len_ / 2 / HF_PAGE_SIZE * HF_PAGE_SIZE - HF_PAGE_SIZE, HF_PAGE_SIZE);
+  // Makes the place of these bytes usable, and returns it. `wanted` is where earlier copies need it to be, if any do. Null on failure.
+  unsigned char *open(Span span, Span space, const unsigned char *wanted = nullptr) {
+    if (!wanted && !reserve(span, space)) return nullptr;
+    Reservation *const found = find(span, wanted);
+    return found && found->open(whole_pages(span)) ? found->at(span.start) : nullptr;
   }
-  void clear() noexcept { madvise(start_, len_, MADV_DONTNEED); }
+
+  // Whether the program has read or written any page but those in `used`, a map by their addresses.
+  template <class Pages>
+  bool was_overrun(const Pages &used) const noexcept {
+    for (const auto &reservation : reservations_) {
+      if (reservation->has_faulted()) return true;
+      if (!reservation->has_bridges()) continue;
+      hf_addr start = 0;
+      for (const auto &page : used) {
+        if (start < page.first && reservation->was_touched({start, page.first})) return true;
+        start = page.first + HF_PAGE_SIZE;
+      }
+    }
+    return false;
+  }
+
+  void clear() noexcept { reservations_.clear(); }
 
  private:
-  bool has_memory(std::uint64_t offset, std::uint64_t len) const noexcept {
-    static const unsigned char none[1024] = {};
-    unsigned char resident[sizeof none];
-    const std::size_t count = std::min<std::uint64_t>(len / HF_PAGE_SIZE, sizeof none);
-    return getpagesize() == HF_PAGE_SIZE && mincore(at(offset), count * HF_PAGE_SIZE, resident) == 0 && std::memcmp(resident, none, count) != 0;
+  static constexpr std::size_t most_reservations = 256;
+
+  static Span whole_pages(Span span) noexcept { return {span.start - span.start % HF_PAGE_SIZE, span.end + -span.end % HF_PAGE_SIZE}; }
+
+  Reservation *find(Span span, const unsigned char *wanted) const noexcept {
+    for (const auto &reservation : reservations_) {
+      if (reservation->covers(span) && (!wanted || reservation->at(span.start) == wanted)) return reservation.get();
+    }
+    return nullptr;
   }
 
-  explicit Mirror(std::uint64_t len) noexcept : len_(len) { len_of_all_ += len; }
-
-  // The program needs room too: mirrors get half of a process's addresses, or a quarter of `ulimit -v` or `ulimit -d`.
-  static std::uint64_t max_len_of_all() noexcept {
-    rlimit addresses{}, data{};
-    getrlimit(RLIMIT_AS, &addresses);
-    getrlimit(RLIMIT_DATA, &data);
-    return std::min<std::uint64_t>({addresses.rlim_cur / 4, data.rlim_cur / 4, std::uint64_t{64} << 40});
-  }
-
-  bool map() noexcept {
-    if (len_of_all_ > max_len_of_all()) return false;
-    // Closed at first, or under `mlockall` the system would fill all of it.
-    start_ = mmap(nullptr, len_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (start_ == MAP_FAILED) return false;
-    munlock(start_, len_);
-    madvise(start_, len_, MADV_NOHUGEPAGE);
-    madvise(start_, len_, MADV_DONTDUMP);
-    return mprotect(start_, len_, PROT_READ | PROT_WRITE) == 0;
-  }
-
-  // The count that this mirror is in. A linker may give each library its own, and one library may end what another has made.
-  std::atomic<std::uint64_t> &len_of_all_ = len_of_all_mirrors;
-  const std::uint64_t len_;
-  void *start_ = MAP_FAILED;
+  // The oldest first. They may overlap.
+  std::vector<std::unique_ptr<Reservation>> reservations_;
 };
 
 }  // namespace holdfast::detail

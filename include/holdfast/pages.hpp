@@ -12,6 +12,10 @@
 
 namespace holdfast::detail {
 
+struct Span {
+  hf_addr start, end;
+};
+
 constexpr bool is_in_one_page(hf_addr addr, std::size_t len) { return len <= HF_PAGE_SIZE && addr % HF_PAGE_SIZE <= HF_PAGE_SIZE - len; }
 
 // A set of one page's bytes.

@@ -12,6 +12,7 @@
 #include "derived.hpp"
 #include "errors.hpp"
 #include "fields.hpp"
+#include "pages.hpp"
 
 namespace holdfast::detail {
 
@@ -96,10 +97,6 @@ __attribute__((always_inline, visibility("hidden"))) inline Reach reach_of() {
   }
   return reach;
 }
-
-struct Span {
-  hf_addr start, end;
-};
 
 // What the heap says of it, in one try.
 class Extents {

@@ -41,12 +41,13 @@ class Buffer {
 class ReadOnlyCopies {
  public:
   // The quick way, for an ordinary object. Null if that takes `lend`.
-  __attribute__((always_inline)) unsigned char *find(hf_addr addr, std::size_t len) noexcept {
+  __attribute__((always_inline)) unsigned char *find(hf_addr addr, std::size_t len, std::size_t alignment) noexcept {
     const Entry *const entry = table_.find(addr);
     if (!entry || !entry->copy) return nullptr;
     const std::size_t offset = addr % HF_PAGE_SIZE;
-    if (entry->has_apart && entry->page->lent_apart.has_any(offset, len)) return nullptr;
-    entry->page->lent.set(true, offset, offset + len);
+    if (__builtin_expect(entry->has_apart, false) && entry->page->lent_apart.has_any(offset, len)) return nullptr;
+    if (alignment >= quad_bytes && len % quad_bytes == 0) std::memset(entry->page->lent_quads + offset / quad_bytes, true, len / quad_bytes);
+    else entry->page->lent.set(true, offset, offset + len);
     return entry->copy + offset;
   }
 
@@ -57,7 +58,7 @@ class ReadOnlyCopies {
     const Entry *const entry = table_.find(addr);
     if (is_ordinary(addr, len, alignment) && !(entry && entry->copy)) {
       if (const unsigned char *const original = borrow()) copy_page(addr, original);
-      if (unsigned char *const found = find(addr, len)) return found;
+      if (unsigned char *const found = find(addr, len, alignment)) return found;
     }
     Buffer both(2 * len + margin_, std::max(alignment, line_bytes), margin_);
     read(addr, both.start(), len);
@@ -128,6 +129,8 @@ class ReadOnlyCopies {
     Filled filled;
   };
 
+  static constexpr std::size_t quad_bytes = 4;
+
   struct Page {
     hf_addr addr = 0;
     const unsigned char *original = nullptr;
@@ -135,6 +138,8 @@ class ReadOnlyCopies {
     Filled filled{};
     // Where each byte was lent first. None is in both.
     ByteSet lent, lent_apart;
+    // More of `lent`, in a form that takes `find` only a store.
+    bool lent_quads[HF_PAGE_SIZE / quad_bytes] = {};
     // Those that overlap it, the oldest first.
     std::vector<Apart *> apart;
   };
@@ -179,6 +184,9 @@ class ReadOnlyCopies {
       Page &page = *entry.page;
       page.apart.push_back(&object);
       entry.has_apart = true;
+      for (std::size_t at = offset - offset % quad_bytes; entry.copy && at < offset + part; at += quad_bytes) {
+        if (page.lent_quads[at / quad_bytes]) page.lent.set(true, at, at + quad_bytes);
+      }
       page.lent.each_run(false, offset, offset + part, [&](std::size_t at, std::size_t len) { page.lent_apart.set(true, at, at + len); });
     }
   }

@@ -16,6 +16,7 @@ mod checks;
 mod collections;
 mod debugger;
 mod exits;
+mod guards;
 mod handle;
 mod heap;
 mod lines;

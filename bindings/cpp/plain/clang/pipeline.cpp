@@ -26,6 +26,24 @@ void fill_in_clear_padding(Module &module) {
   }
 }
 
+// Ordinary code may hold a reference into the space, where a read ahead of its condition would stop the program.
+void forbid_reading_ahead(Module &module) {
+  const auto strip = [&](auto &holder) {
+    AttributeList all = holder.getAttributes();
+    for (const Attribute::AttrKind kind : {Attribute::Dereferenceable, Attribute::DereferenceableOrNull}) {
+      all = all.removeRetAttribute(module.getContext(), kind);
+      for (unsigned nth = 0; nth < holder.arg_size(); ++nth) all = all.removeParamAttribute(module.getContext(), nth, kind);
+    }
+    holder.setAttributes(all);
+  };
+  for (Function &function : module) {
+    strip(function);
+    for (Instruction &instruction : instructions(function)) {
+      if (auto *const call = dyn_cast<CallBase>(&instruction)) strip(*call);
+    }
+  }
+}
+
 class AddTwins : public PassInfoMixin<AddTwins> {
  public:
   AddTwins(PassBuilder &builder, bool warns) : warns_(warns) { cantFail(builder.parsePassPipeline(split_coroutines_, coroutine_passes)); }
@@ -39,6 +57,7 @@ class AddTwins : public PassInfoMixin<AddTwins> {
     const auto is_for_coroutines = [](const Function &function) { return policy::matches(link_name(function), {"llvm.coro.*"}); };
     if (any_of(module, is_for_coroutines)) split_coroutines_.run(module, analyses);
     Twins::add_to(module);
+    forbid_reading_ahead(module);
     if (warns_) policy::print_report();
     return PreservedAnalyses::none();
   }

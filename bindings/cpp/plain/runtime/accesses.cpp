@@ -145,7 +145,7 @@ static void check_row(Block &block, void *to, const void *from, std::size_t len,
 // Returns whether the pointers in it must be checked.
 static bool copy_typed(void *to, const void *from, std::size_t len) {
   if (is_shared(to)) {
-    Block::current().copy_typed(to, from, len);
+    Block::current().copy(to, from, len, Strays::maybe_unused);
     return !is_shared(from);
   }
   holdfast_plain_copy(to, from, len);
@@ -206,7 +206,7 @@ void holdfast_plain_require_private(const void *at, const char *what) noexcept {
   Block &block = Block::current();
   if (is_shared(at)) refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
-  if (!block.is_private(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
+  if (!block.is_private(at) && !block.admit_count_change(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
 }
 
 void holdfast_plain_before_volatile(const void *at) noexcept {

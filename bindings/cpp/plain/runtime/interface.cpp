@@ -1,6 +1,7 @@
 // The functions behind holdfast/plain.hpp. Ordinary code reaches the first kind, and twins reach their stand-ins.
 #include "block.hpp"
 #include "calls.hpp"
+#include "output.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -21,6 +22,7 @@ void use(const Space &space) {
   guard_space();
   Block::use(space.handle());
   space.on_detach_ = Block::forget;
+  space.on_outcome_ = settle_output;
 }
 
 extern "C" {
@@ -46,6 +48,7 @@ void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
 void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
 std::int64_t holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_may_borrow(void *, std::size_t, Body) noexcept { stop_outside(); }
+void holdfast_plain_before_move(void *, const void *) noexcept {}
 void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
 void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
@@ -79,6 +82,7 @@ static void set_name(const char *name) { Block::current().set_name(name); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
 static std::int64_t borrow(const void *allocator, int change) { return Block::current().count_borrower(allocator, change); }
 static bool may_borrow(void *container, std::size_t len, Body make_local) { return Block::current().may_borrow({{container, len}, make_local}); }
+static void before_move(const void *to, const void *from) { Block::current().before_container_move(to, from); }
 static void reject(const char *why) { Block::current().reject(why); }
 
 static void *watch(void *outgoing, std::size_t len) {
@@ -114,6 +118,7 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},
       {"holdfast_plain_may_borrow", inside::may_borrow},
+      {"holdfast_plain_before_move", inside::before_move},
       {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},
       {"holdfast_plain_watch", inside::watch},

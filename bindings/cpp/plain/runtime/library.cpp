@@ -298,7 +298,7 @@ void sort_elements(char *first, size_t count, size_t size, Compare compare) {
   // The section must learn where any local pointer in them has gone.
   uninstrumented([&] {
     for (size_t nth = 0; nth < count; ++nth) Block::current().before_move(first + nth * size, order[nth], size);
-    Block::current().copy_typed(first, sorted.data(), sorted.size());
+    Block::current().copy(first, sorted.data(), sorted.size(), Strays::maybe_unused);
   });
 }
 

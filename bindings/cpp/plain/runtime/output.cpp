@@ -1,10 +1,13 @@
 #include "output.hpp"
 
+#include <cstring>
 #include <iostream>
+#include <mutex>
 #include <tuple>
 #include <utility>
 
 #include "block.hpp"
+#include "forks.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -95,7 +98,56 @@ void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
   stop({"a section ran out of memory for what it printed"});
 }
 
+bool is_standard_error(const Sink &sink) { return sink.file == stderr || sink.stream == &std::cerr || sink.stream == &std::clog; }
+bool is_standard(const Sink &sink) { return is_standard_error(sink) || sink.file == stdout || sink.stream == &std::cout; }
+
+struct InDoubt {
+  hf_section_id id;
+  Pieces pieces;
+  InDoubt *older;
+};
+InDoubt *newest_in_doubt = nullptr;
+std::mutex in_doubt_mutex;
+
+Pieces take_in_doubt(const hf_section_id &id) {
+  const NoFork no_fork;
+  const std::lock_guard lock(in_doubt_mutex);
+  InDoubt **link = &newest_in_doubt;
+  while (*link && std::memcmp(&(*link)->id, &id, sizeof id) != 0) link = &(*link)->older;
+  if (!*link) return {};
+  Pieces pieces = std::move((*link)->pieces);
+  delete_from_own_heap<InDoubt>(std::exchange(*link, (*link)->older));
+  return pieces;
+}
+
 }  // namespace
+
+void keep_output_in_doubt(const Block &block, const hf_section_id &id) noexcept try {
+  if (!pending) return;
+  // The undoing must find these as the try has left them.
+  OwnMap<char **, char *> positions;
+  for (const Piece &piece : *pending) {
+    if (has_stored_letters(block, piece)) positions[&position_in(piece.sink)] = position_in(piece.sink);
+  }
+  take_stored_letters(block);
+  for (const auto &[place, position] : positions) *place = position;
+
+  const auto is_other = [](const Piece &piece) { return !is_standard(piece.sink); };
+  pending->erase(std::remove_if(pending->begin(), pending->end(), is_other), pending->end());
+  const NoFork no_fork;
+  const std::lock_guard lock(in_doubt_mutex);
+  newest_in_doubt = new (OwnHeap<InDoubt>().allocate(1)) InDoubt{id, std::move(*pending), newest_in_doubt};
+} catch (const std::bad_alloc &) {
+  stop({"a section ran out of memory for what it printed"});
+}
+
+void settle_output(const hf_section_id &id, bool has_committed) {
+  for (Piece &piece : take_in_doubt(id)) {
+    // The program may have given the stream another buffer since.
+    if (piece.sink.stream) piece.sink.buffer = piece.sink.stream->rdbuf();
+    if (has_committed && (piece.sink.file || piece.sink.buffer)) print(piece.sink, piece.text, piece.flushes);
+  }
+}
 
 bool print_later(Sink sink, std::string_view text, bool flushes) {
   Block::decline_if_executing();
@@ -113,8 +165,7 @@ bool print_later(Sink sink, std::string_view text, bool flushes) {
 void print_last_words() {
   if (!pending) return;
   for (const Piece &piece : *pending) {
-    const Sink &sink = piece.sink;
-    if (sink.file == stderr || sink.stream == &std::cerr || sink.stream == &std::clog) print(sink, piece.text, true);
+    if (is_standard_error(piece.sink)) print(piece.sink, piece.text, true);
   }
 }
 

@@ -11,11 +11,11 @@
 
 namespace holdfast::plain {
 
-Strays::Stray Strays::stored_here(bool is_pointer) {
+Strays::Stray Strays::stored_here(Evidence evidence) {
   struct Walk {
     Stray stray;
     std::size_t depth;
-  } walk{{is_pointer, false, {}}, 0};
+  } walk{{evidence, false, {}}, 0};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
     walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
@@ -45,27 +45,29 @@ std::string Strays::Stray::trace() const {
 }
 
 void Strays::note_pointer(hf_addr at, std::uintptr_t pointer) {
-  if (holdfast::detail::is_address_in_process(pointer)) by_store_[{at, pointer}] = stored_here(true);
+  if (holdfast::detail::is_address_in_process(pointer)) by_store_[{at, pointer}] = stored_here(typed);
 }
 
-void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log) {
+void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence) {
   for (std::size_t offset = -at % sizeof(void *); offset + sizeof(void *) <= len; offset += sizeof(void *)) {
     const void *word;
     std::memcpy(&word, static_cast<const char *>(bytes) + offset, sizeof word);
     // The heap of an executable with fixed addresses is so low that everyday numbers would lead into it.
     if (address(word) <= UINT32_MAX || !log.was_allocated(word, 1)) continue;
     const Store store{at + offset, address(word)};
-    if (!by_store_.count(store)) by_store_[store] = stored_here(false);
+    const auto known = by_store_.find(store);
+    if (known == by_store_.end() || known->second.evidence < evidence) by_store_[store] = stored_here(evidence);
   }
 }
 
 void Strays::note_copy(Store original, hf_addr to) {
   const Stray &stray = by_store_.at(original);
-  by_store_.try_emplace({to, original.second}, stray).first->second.is_pointer |= stray.is_pointer;
+  Stray &copy = by_store_.try_emplace({to, original.second}, stray).first->second;
+  copy.evidence = std::max(copy.evidence, stray.evidence);
 }
 
 void Strays::forget_freed(UndoLog &log) {
-  erase_where(by_store_, [&](const auto &entry) { return !entry.second.is_pointer && log.was_freed(reinterpret_cast<const void *>(entry.first.second)); });
+  erase_where(by_store_, [&](const auto &entry) { return entry.second.evidence != typed && log.was_freed(reinterpret_cast<const void *>(entry.first.second)); });
 }
 
 void Strays::note_free(hf_addr block, std::size_t len) { by_store_.erase(by_store_.lower_bound({block, 0}), by_store_.lower_bound({block + len, 0})); }

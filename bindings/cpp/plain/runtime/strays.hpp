@@ -19,9 +19,17 @@ class Strays {
  public:
   // A place in the space, and a word that it has had. An inner section's exception may bring back any of them.
   using Store = std::pair<hf_addr, std::uintptr_t>;
+  // Why a word is taken for a pointer, the weakest first.
+  enum Evidence {
+    // It lies in a struct's padding or arrays, whose unused bytes are full of stale addresses. It counts if nothing else leads to its block.
+    maybe_unused,
+    // It counts unless its block has been freed.
+    untyped,
+    // The compiler says so.
+    typed
+  };
   struct Stray {
-    // Whether the compiler says so. Otherwise it may be padding, which often has the address of a block that has been freed.
-    bool is_pointer;
+    Evidence evidence;
     // It may instead lead to one of the DroppedBlocks.
     bool is_dangling;
     // The calls that led to the store, the innermost first.
@@ -33,9 +41,9 @@ class Strays {
 
   // Each of these three is told of a write to the space.
   void note_pointer(hf_addr at, std::uintptr_t pointer);
-  void note_dangling(hf_addr at, std::uintptr_t pointer) { (by_store_[{at, pointer}] = stored_here(true)).is_dangling = true; }
+  void note_dangling(hf_addr at, std::uintptr_t pointer) { (by_store_[{at, pointer}] = stored_here(typed)).is_dangling = true; }
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
-  void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log);
+  void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence);
 
   void note_copy(Store original, hf_addr to);
   // Drops the words of no known type that lead into blocks which the try has freed.
@@ -51,7 +59,7 @@ class Strays {
   // A trace takes microseconds, and a sort of lists makes a stray for each move.
   static constexpr std::size_t max_traced = 64;
 
-  Stray stored_here(bool is_pointer);
+  Stray stored_here(Evidence evidence);
 
   OwnMap<Store, Stray> by_store_;
   std::size_t count_ = 0;

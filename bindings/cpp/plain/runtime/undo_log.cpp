@@ -1,5 +1,7 @@
 #include "undo_log.hpp"
 
+#include <cxxabi.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <cmath>
@@ -38,6 +40,10 @@ bool Ranges::overlaps(const void *at, std::size_t len) const {
 bool Ranges::covers(const void *at, std::size_t len) const {
   const auto next = end_by_start_.upper_bound(address(at));
   return next != end_by_start_.begin() && std::prev(next)->second >= address(at) + len;
+}
+
+const void *Ranges::start_of(const void *at) const {
+  return reinterpret_cast<const void *>(std::prev(end_by_start_.upper_bound(address(at)))->first);
 }
 
 void LongestBlocks::add(Bytes block) {
@@ -119,6 +125,38 @@ bool UndoLog::was_freed(const void *at) {
   return freed_.overlaps(at, 1);
 }
 
+// Only what the try has written can lead to its blocks.
+Ranges UndoLog::orphans() {
+  OwnMap<hf_addr, Bytes> unreached_by_end;
+  OwnVector<Bytes> reached;
+  for (const Action &action : actions_) {
+    if (action.block_len == 0 || was_freed(action.argument)) continue;
+    const Bytes block{action.argument, action.block_len};
+    const bool is_runtimes = action.on_keep || action.on_undo == abi::__cxa_free_exception;
+    if (is_runtimes) reached.push_back(block);
+    else unreached_by_end[address(block.start) + block.len] = block;
+  }
+  written_.any_written([&](const void *at, std::size_t len) {
+    if (!was_allocated(at, len) || !allocated_.covers(at, len)) reached.push_back({at, len});
+    return false;
+  });
+  while (!reached.empty() && !unreached_by_end.empty()) {
+    const Bytes bytes = reached.back();
+    reached.pop_back();
+    for (std::size_t offset = 0; offset + sizeof(hf_addr) <= bytes.len && !unreached_by_end.empty(); ++offset) {
+      hf_addr word;
+      std::memcpy(&word, static_cast<const char *>(bytes.start) + offset, sizeof word);
+      const auto block = unreached_by_end.upper_bound(word);
+      if (block == unreached_by_end.end() || word < address(block->second.start)) continue;
+      reached.push_back(block->second);
+      unreached_by_end.erase(block);
+    }
+  }
+  Ranges orphans;
+  for (const auto &[end, block] : unreached_by_end) orphans.add(block.start, block.len);
+  return orphans;
+}
+
 bool UndoLog::changed_older_memory() {
   return written_.any_written([this](const void *at, std::size_t len) {
     return !is_side_result(at, len) && (!was_allocated(at, len) || !allocated_.covers(at, len));
@@ -146,6 +184,7 @@ void UndoLog::undo() {
           "another thread, which has written to it too"});
   }
   written_.put_back();
+  references_.drop_all();
   for (auto action = actions_.rbegin(); action != actions_.rend(); ++action) {
     if (action->on_undo) action->on_undo(action->argument);
   }
@@ -156,6 +195,7 @@ void UndoLog::clear() {
   actions_.clear();
   written_.clear();
   longest_ = {};
+  references_ = {};
   bytes_until_sweep_ = least_bytes_between_sweeps;
   clear_indexes();
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "own_heap.hpp"
+#include "references.hpp"
 #include "written_pages.hpp"
 
 namespace holdfast::plain {
@@ -26,6 +27,8 @@ class Ranges {
   void add(const void *start, std::size_t len);
   bool overlaps(const void *start, std::size_t len) const;
   bool covers(const void *start, std::size_t len) const;
+  // Of the range that has this address.
+  const void *start_of(const void *at) const;
 
  private:
   // The ranges are disjoint.
@@ -64,8 +67,13 @@ class UndoLog {
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action);
+  References &references() { return references_; }
 
   bool was_allocated(const void *at, std::size_t len);
+  // The start of the block that has it, if the try has allocated that. Otherwise null.
+  const void *block_of(const void *at) { return was_allocated(at, 1) ? allocated_.start_of(at) : nullptr; }
+  // The blocks that the try has allocated and will keep, though nothing in the process's own memory leads to them.
+  Ranges orphans();
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
   bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
@@ -94,6 +102,7 @@ class UndoLog {
   OwnVector<Action> actions_;
   WrittenPages written_;
   LongestBlocks longest_;
+  References references_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions.
   Ranges allocated_, long_blocks_, freed_;

@@ -74,8 +74,13 @@ fn typed_pointers_with_few_addresses() {
 
 #[test]
 fn with_few_addresses_a_whole_across_pages_follows_its_part() {
+    run_with_few_addresses("a_whole_across_pages_follows_its_part");
+}
+
+#[test]
+fn with_few_addresses_a_long_array_follows_its_element() {
     known_issue("ptr-whole-refused", "too few are free", || {
-        run_with_few_addresses("a_whole_across_pages_follows_its_part");
+        run_with_few_addresses("a_long_array_follows_its_element");
     });
 }
 
@@ -106,9 +111,19 @@ fn mirrors_leave_the_program_most_of_its_data_limit() {
 
 #[test]
 fn an_open_section_counts_only_for_what_it_touches() {
-    known_issue("open-mirror-counts-as-memory", "writable_spaces() == 0", || {
-        run_with_a_hidden_library("an_open_section_counts_only_for_what_it_touches");
+    run_with_a_hidden_library("an_open_section_counts_only_for_what_it_touches");
+}
+
+#[test]
+fn a_very_wide_section_counts_only_for_what_it_touches() {
+    known_issue("open-mirror-counts-as-memory", "!counts_the_gaps", || {
+        run_with_a_hidden_library("so_does_a_very_wide_one");
     });
+}
+
+#[test]
+fn faults_outside_a_mirror_end_as_they_would_have() {
+    run_with_a_hidden_library("other_faults_end_as_they_would_have");
 }
 
 #[test]

@@ -221,6 +221,8 @@ static void calendars(Data &d) {
   const time_t time = d.numbers[0] * 100'000'000L;
   tm parts;
   note(strftime(d.out, 40, "%F %T", gmtime_r(&time, &parts)));
+  note_text(asctime(gmtime(&time))), note_text(ctime(&time)), note(localtime(&time)->tm_yday);
+  note_text(asctime_r(&parts, d.out + 40)), note_text(ctime_r(&time, d.out + 80));
   note(timegm(&parts));
   note(difftime(mktime(localtime_r(&time, &parts)), 0), getpid(), std::thread::hardware_concurrency());
 }

@@ -1,6 +1,7 @@
-// Output that is not held back until the commit.
+// Output that does not simply appear at the commit. Link with -Wl,--wrap=hf_finish.
 #include <fstream>
 #include <holdfast/plain.hpp>
+#include <iostream>
 #include <sstream>
 
 #include "check.hpp"
@@ -60,4 +61,43 @@ static void letters_that_go_straight_into_a_buffer() {
   for (const char *const name : {"letters", "other letters"}) CHECK(std::ifstream(name) >> printed && printed == wanted);
 }
 
-MAIN(CASE(an_initialiser_hears_of_a_full_disk), CASE(letters_that_go_straight_into_a_buffer))
+// How the next try ends, of which its section then hears nothing.
+static std::optional<hf_status> unheard_end;
+
+extern "C" decltype(hf_finish) __real_hf_finish;
+extern "C" hf_status __wrap_hf_finish(hf_section *section, hf_status status, int *again) {
+  if (unheard_end == HF_CONFLICT && status == HF_OK) {
+    CHECK(hf_commit(section) != HF_OK);
+  } else if (status = __real_hf_finish(section, status, again); *again || !unheard_end) {
+    return status;
+  }
+  unheard_end.reset();
+  *again = false;
+  return HF_UNKNOWN;
+}
+
+HOLDFAST_PURE static void change_behind_its_back(long *count) {
+  const auto end = std::exchange(unheard_end, std::nullopt);
+  poke(reinterpret_cast<hf_addr>(count), 10);
+  unheard_end = end;
+}
+
+static void output_in_doubt_waits_for_the_outcome() {
+  plain::use(ours());
+  long *const count = reinterpret_cast<long *>(fresh(8));
+  for (const hf_status end : {HF_CONFLICT, HF_OK}) {
+    unheard_end = end;
+    try {
+      std::ofstream gone("gone");
+      atomically([&] {
+        printf("receipt %ld", ++*count), putc_unlocked(',', stdout), std::cout << " paid\n", gone << "copy";
+        if (end == HF_CONFLICT) change_behind_its_back(count);
+      });
+    } catch (const holdfast::Unknown &unknown) {
+      puts("in doubt");
+      for (int nth = 0; nth < 2; ++nth) CHECK(ours().outcome(unknown.id) == (end == HF_OK));
+    }
+  }
+}
+
+MAIN(CASE(output_in_doubt_waits_for_the_outcome), CASE(an_initialiser_hears_of_a_full_disk), CASE(letters_that_go_straight_into_a_buffer))

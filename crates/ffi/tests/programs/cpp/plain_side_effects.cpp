@@ -1,4 +1,4 @@
-// errno, signgam and scratch memory, which a program does not think of as its section's effects.
+// errno, signgam, scratch memory and reads ahead, which a program does not think of as its section's effects.
 #include <malloc.h>
 
 #include <cmath>
@@ -61,4 +61,9 @@ static void scratch_memory_is_released_while_the_section_runs() {
   CHECK(older.size() == 1000 && older.back() == 99 && atomically([=] { return *total; }) == 100 + 4950 * 1000);
 }
 
-MAIN(CASE(a_static_may_follow_a_conversion), CASE(others_may_set_signgam), CASE(scratch_memory_is_released_while_the_section_runs))
+__attribute__((noinline)) long toll_if_due(const long &toll, bool is_due) { return is_due ? toll : 7; }
+
+static void a_reference_is_not_read_ahead_outside_a_section() { CHECK(toll_if_due(*in_space(), positive < 0) == 7); }
+
+MAIN(CASE(a_reference_is_not_read_ahead_outside_a_section),
+     CASE(a_static_may_follow_a_conversion), CASE(others_may_set_signgam), CASE(scratch_memory_is_released_while_the_section_runs))

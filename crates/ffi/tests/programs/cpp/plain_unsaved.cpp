@@ -382,6 +382,27 @@ static void unused_bytes_are_not_taken_for_pointers() {
   CHECK(is_refused("own memory", [=] { atomically([=] { assign(note, {static_cast<long>(at(new char[40 << 20])), ""}); }); }));
 }
 
+struct AddressWords {
+  std::uintptr_t word[6];
+};
+
+static void a_new_blocks_address_in_a_structs_array() {
+  AddressWords *const words = *in_space<AddressWords[3]>();
+  Note *const note = in_space<Note>();
+  const auto refuses = [](auto body) { return is_refused("own memory", [&] { atomically([&] { body(new char[40 << 20]); }); }); };
+  CHECK(refuses([=](char *made) { assign(words, AddressWords{{at(made)}}); }));
+  CHECK(refuses([=](char *made) { copy_three(std::vector<AddressWords>(3, {{1, at(made + 5)}}).data(), words); }));
+  CHECK(refuses([=](char *made) {
+    Note local{};
+    copy_bytes(local.text + 8, &made, sizeof made), copy_bytes(made, &made, sizeof made);
+    assign(note, local);
+  }));
+  CHECK(peek(at(words)) == 0);
+  // Older memory leads to this block, by way of another.
+  std::vector<std::unique_ptr<char[]>> kept;
+  CHECK(!refuses([&](char *made) { kept.emplace_back(made), assign(words, AddressWords{{1, at(made)}}); }));
+}
+
 // ---- Known issues. Each case demands a refusal or the right result. ----
 
 static void a_pointer_that_is_saved_as_bytes() {
@@ -392,16 +413,10 @@ static void a_pointer_that_is_saved_as_bytes() {
   CHECK(!is_pointer_saved);
 }
 
-struct AddressWords {
-  std::uintptr_t word[6];
-};
-__attribute__((noinline)) void assign_words(AddressWords &to, const AddressWords &from) { to = from; }
-
-static void a_new_blocks_address_in_a_structs_numbers() {
+static void a_kept_blocks_address_in_a_structs_numbers() {
   AddressWords *const words = in_space<AddressWords>();
-  is_refused("", [&] {
-    atomically([&] { assign_words(*words, AddressWords{{reinterpret_cast<std::uintptr_t>(new long(1))}}); });
-  });
+  std::vector<char> kept;
+  is_refused("", [&] { atomically([&] { kept.reserve(40 << 20), assign(words, AddressWords{{at(kept.data())}}); }); });
   const bool is_pointer_saved = peek(at(words)) != 0;
   CHECK(!is_pointer_saved);
 }
@@ -431,7 +446,7 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
 }
 
 MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
-     CASE(a_new_blocks_address_in_a_structs_numbers),
+     CASE(a_new_blocks_address_in_a_structs_array), CASE(a_kept_blocks_address_in_a_structs_numbers),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
      CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies),

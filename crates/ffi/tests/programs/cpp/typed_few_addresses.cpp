@@ -67,4 +67,10 @@ static void a_whole_across_pages_follows_its_part() {
   CHECK(peek(across.addr()) == 10);
 }
 
-MAIN(CASE(most_objects_need_no_mirror), CASE(a_whole_across_pages_follows_its_part))
+static void a_long_array_follows_its_element() {
+  const Ptr<Load> loads(fresh(64 * MIB));
+  limit_addresses();
+  ours().run([&](Section &) { loads->weight = 1, loads.borrow(64 * MIB / sizeof(Load)); });
+}
+
+MAIN(CASE(a_long_array_follows_its_element), CASE(most_objects_need_no_mirror), CASE(a_whole_across_pages_follows_its_part))

@@ -1,5 +1,7 @@
 // What the mirrors behind `->` take from their process. Link with typed_library.cpp, as a shared library.
+#include <signal.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <fstream>
 #include <string>
@@ -72,5 +74,53 @@ static void an_open_section_counts_only_for_what_it_touches() {
   });
 }
 
-MAIN(CASE(a_library_gets_a_mirror_for_each_section), CASE(no_mirror_outlasts_its_section),
+static void so_does_a_very_wide_one() {
+  constexpr std::size_t count = 8400, stride = 2 * HF_PAGE_SIZE;
+  const auto data_bytes = [] {
+    std::size_t pages = 0;
+    std::ifstream sizes("/proc/self/statm");
+    for (int column = 0; column < 6; ++column) sizes >> pages;
+    return pages * getpagesize();
+  };
+  ours().load([&](Section &section) {
+    const Ptr<char> all = section.alloc<char>(count * stride), first(HF_SPACE_BASE);
+    for (std::size_t nth = 0; nth < count; ++nth) (all + nth * stride).borrow(1);
+    const std::size_t before = data_bytes();
+    first.borrow(1), (first + (hf_space_bytes(space) - 1)).borrow(1);
+    const bool counts_the_gaps = data_bytes() > before + hf_space_bytes(space) / 2;
+    CHECK(!counts_the_gaps);
+    section.free(all);
+  });
+}
+
+// How a process ends that has set this handler, has used `->`, and then goes wrong.
+static int status_after_fault(void (*handler)(int), int flags, bool is_sent) {
+  const Ptr<Truck> truck = new_truck();
+  if (fork() == 0) {
+    const rlimit no_core{};
+    setrlimit(RLIMIT_CORE, &no_core);
+    struct sigaction action = {};
+    action.sa_handler = handler;
+    action.sa_flags = flags;
+    sigaction(SIGSEGV, &action, nullptr);
+    holdfast::Space(cluster_file).run([&](Section &) { truck->trips = 1; });
+    if (is_sent) raise(SIGSEGV);
+    else *static_cast<volatile char *>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1;
+    _exit(0);
+  }
+  int status;
+  CHECK(wait(&status) > 0);
+  return WIFSIGNALED(status) ? -WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+static void other_faults_end_as_they_would_have() {
+  for (const bool is_sent : {false, true}) {
+    CHECK(status_after_fault(SIG_DFL, 0, is_sent) == -SIGSEGV);
+    CHECK(status_after_fault([](int) { _exit(7); }, 0, is_sent) == 7);
+    CHECK(status_after_fault([](int) { raise(SIGSEGV); }, SA_RESETHAND, is_sent) == -SIGSEGV);
+  }
+}
+
+MAIN(CASE(so_does_a_very_wide_one), CASE(other_faults_end_as_they_would_have),
+     CASE(a_library_gets_a_mirror_for_each_section), CASE(no_mirror_outlasts_its_section),
      CASE(mirrors_leave_the_program_most_of_its_data_limit), CASE(an_open_section_counts_only_for_what_it_touches))

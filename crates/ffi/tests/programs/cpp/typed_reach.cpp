@@ -168,6 +168,31 @@ static void any_other_write_outside_an_object_is_refused() {
   });
 }
 
+static void so_is_any_access_to_another_page() {
+  const Ptr<Header> header(fresh(32 * MIB) + 16 * MIB);
+  for (const long nth : {-2L, -9000L, -2'000'000L, 511L, 9000L, 2'000'000L}) {
+    poke(header.addr() + 8 + 8 * nth, 5);
+    const auto write = [=](Section &) { header->count = 1, header->word(nth) = 7; };
+    THROWS(holdfast::Invalid, ours().run(write));
+    THROWS(holdfast::Invalid, ours().call(header, write));
+    THROWS(holdfast::Invalid, ours().run([=](Section &) { header->count = 1 + header->word(nth); }));
+    CHECK(peek(header.addr()) == 0);
+  }
+}
+
+// With so many separate pages, those between them are opened too.
+static void and_so_it_is_in_a_very_wide_section() {
+  constexpr long words = HF_PAGE_SIZE / 8, count = 8400;
+  const auto visit_all = [](Section &section, long overrun) {
+    const Ptr<Header> all = section.alloc<Header>(2 * words * count);
+    for (long nth = 0; nth < count; ++nth) CHECK((all + 2 * words * nth)->count == 0);
+    if (overrun) (all + 2 * words * (count - 1))->word(overrun) = 1;
+    section.free(all);
+  };
+  ours().load([=](Section &section) { visit_all(section, 0); });
+  THROWS(holdfast::Invalid, ours().load([=](Section &section) { visit_all(section, -2); }));
+}
+
 struct Point {
   long x, y;
 };
@@ -277,5 +302,6 @@ static void the_first_element_meets_no_other() {
 MAIN(CASE(the_first_element_meets_no_other), CASE(a_read_outside_an_object_is_right_or_refused), CASE(a_read_only_whole_across_pages_lies_around_its_part))
 #else
 MAIN(CASE(a_last_array_goes_on_to_the_end_of_its_block), CASE(an_array_of_one_may_be_just_that), CASE(a_base_may_be_cast_to_its_real_type),
-     CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address), CASE(neighbours_may_lie_within_each_others_reach))
+     CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address), CASE(neighbours_may_lie_within_each_others_reach),
+     CASE(so_is_any_access_to_another_page), CASE(and_so_it_is_in_a_very_wide_section))
 #endif

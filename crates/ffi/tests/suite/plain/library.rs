@@ -1,6 +1,9 @@
 //! Which calls into libraries work in a section, and how the build reports the others.
 
 use std::fs;
+use std::path::PathBuf;
+
+use holdfast_testbed::Cluster;
 
 use super::{FORCE_RESTARTS, build, for_each, is_clang};
 use crate::tools::{program, run, shell};
@@ -27,9 +30,30 @@ fn string_streams_work_whatever_the_compiler_inlines() {
 }
 
 #[test]
+fn older_shared_pointers_and_exception_pointers_keep_their_counts() {
+    for_each(&["-O0", "-O2", "-Os -flto -static-libstdc++"], &["-O0", "-O2"], |cluster, compiler| {
+        let compiler = format!("{compiler} {FORCE_RESTARTS}");
+        run(cluster, &build(cluster, &compiler, &program("cpp/plain_references.cpp")), &[]);
+    });
+}
+
+fn build_output(cluster: &Cluster, compiler: &str) -> PathBuf {
+    build(cluster, &format!("{compiler} -Wl,--wrap=hf_finish"), &program("cpp/plain_output.cpp"))
+}
+
+#[test]
+fn what_a_section_in_doubt_printed_appears_once_it_is_known_to_have_committed() {
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let printed =
+            run(cluster, &build_output(cluster, compiler), &["output_in_doubt_waits_for_the_outcome"]);
+        assert_eq!(printed, "in doubt\nin doubt\nreceipt 11, paid\n");
+    });
+}
+
+#[test]
 fn an_initialiser_hears_of_a_full_disk() {
     for_each(&["-O2"], &["-O2"], |cluster, compiler| {
-        let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
+        let binary = build_output(cluster, compiler);
         run(cluster, &binary, &["an_initialiser_hears_of_a_full_disk"]);
     });
 }
@@ -37,7 +61,7 @@ fn an_initialiser_hears_of_a_full_disk() {
 #[test]
 fn letters_that_go_straight_into_a_buffer_keep_their_order() {
     for_each(&["-O0", "-O2"], &["-O2"], |cluster, compiler| {
-        let binary = build(cluster, compiler, &program("cpp/plain_output.cpp"));
+        let binary = build_output(cluster, compiler);
         run(cluster, &binary, &["letters_that_go_straight_into_a_buffer"]);
     });
 }

@@ -187,6 +187,7 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
         run(cluster, &binary, &["numbers_that_are_copied_are_not_taken_for_pointers"]);
         run(cluster, &binary, &["one_that_is_moved_or_wrapped"]);
         run(cluster, &binary, &["unused_bytes_are_not_taken_for_pointers"]);
+        run(cluster, &binary, &["a_new_blocks_address_in_a_structs_array"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
     });
 }
@@ -199,7 +200,7 @@ fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
         run(&cluster, &binary, &["a_pointer_that_is_saved_as_bytes"]);
     });
     known_issue("typed-copy-hides-pointer", "!is_pointer_saved", || {
-        run(&cluster, &binary, &["a_new_blocks_address_in_a_structs_numbers"]);
+        run(&cluster, &binary, &["a_kept_blocks_address_in_a_structs_numbers"]);
     });
 }
 

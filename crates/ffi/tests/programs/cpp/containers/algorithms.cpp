@@ -59,7 +59,7 @@ static std::vector<int> contents(const Fleet<Kind> &fleet) {
   return all;
 }
 
-constexpr unsigned ways = 16;
+constexpr unsigned ways = 24;
 
 template <class Kind>
 static void change(Fleet<Kind> &fleet, unsigned seed) {
@@ -69,6 +69,9 @@ static void change(Fleet<Kind> &fleet, unsigned seed) {
   const auto is_before = [=](const auto &one, const auto &other) { return one.id % divisor < other.id % divisor; };
   const auto is_picked = [=](const auto &truck) { return truck.id % divisor == 0; };
   const auto first = fleet.begin(), middle = first + 1 + random() % 16, end = fleet.end();
+  const auto aim_all = [&] {
+    for (auto &truck : fleet) truck.aim();
+  };
   switch (seed % ways) {
     case 0: return std::sort(first, end, is_before);
     case 1: return std::stable_sort(first, end, is_before);
@@ -91,6 +94,26 @@ static void change(Fleet<Kind> &fleet, unsigned seed) {
     case 14:
       middle->route = {1, 2}, middle->crew = {3, 4}, middle->bids = {5, 7, 6}, middle->tolls = {{1, 1}, {8, 2}}, middle->name = name_of(4);
       return middle->aim();
+    case 15: return std::make_heap(first, end, is_before), std::pop_heap(first, end, is_before), std::push_heap(first, end, is_before), std::sort_heap(first, end, is_before);
+    case 16: return void((std::next_permutation(first, end, is_before), std::prev_permutation(first, middle, is_before)));
+    case 17: return std::swap_ranges(first, first + 5, end - 5), std::iter_swap(first, middle);
+    case 18: return void(fleet.erase(first, std::move_backward(first, middle, end)));
+    case 19: {
+      // The copies are local, and come back one by one.
+      Fleet<Kind> copies(first, middle);
+      std::partial_sort_copy(first, end, copies.begin(), copies.end(), is_before);
+      std::copy_if(first, end, std::back_inserter(copies), is_picked);
+      fleet.insert(middle, std::make_move_iterator(copies.begin()), std::make_move_iterator(copies.end()));
+      return aim_all();
+    }
+    case 20: return std::replace_if(first, end, is_picked, Truck<Kind>(7)), std::fill_n(first, 2, fleet.back()), aim_all();
+    case 21: return fleet.assign(3, Truck<Kind>(*middle)), fleet.resize(6, Truck<Kind>(divisor)), fleet = Fleet<Kind>(fleet), aim_all();
+    case 22: {
+      const Truck<Kind> old = std::exchange(*middle, Truck<Kind>(divisor));
+      first->route.assign(old.route.begin(), old.route.end()), first->name += old.name, first->crew.splice(first->crew.end(), middle->crew);
+      middle->crew = first->crew, first->bids.swap(middle->bids);
+      return aim_all();
+    }
     default:
       middle->bids = {}, middle->tolls = {};
       middle->bids.insert({1, 2}), middle->tolls.insert({{2, 1}, {9, 2}});

@@ -2,12 +2,15 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <functional>
+#include <mutex>
 
 #include "common.hpp"
 
 static void what_was_moved_in_before_an_exception_is_somewhere() {
-  const Shared<holdfast::vector<int>> shared;
-  holdfast::vector<int> local{1, 2, 3};
+  using Bare = std::vector<int, holdfast::allocator<int>>;
+  const Shared<Bare> shared;
+  Bare local{1, 2, 3};
   THROWS(std::exception, atomically([&] { *shared = std::move(local), throw std::range_error("full"); }));
   CHECK(local.size() + shared.copy().size() == 3);
 }
@@ -31,4 +34,26 @@ static void what_a_committed_section_printed_outlasts_its_process() {
   CHECK(has_receipt);
 }
 
-MAIN(CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))
+static void a_lock_works_or_throws() try {
+  std::mutex mutex;
+  atomically([&, lock = std::function<void()>([&] { const std::lock_guard held(mutex); })] { lock(); });
+} catch (const holdfast::Invalid &) {
+}
+
+static void a_debug_build_refuses_a_step_into_the_next_block() {
+  const auto mine = ours().run([](holdfast::Section &section) {
+    std::vector<holdfast::Ptr<long>> blocks(200);
+    for (auto &block : blocks) block = section.alloc<long>(2);
+    std::sort(blocks.begin(), blocks.end());
+    return *std::adjacent_find(blocks.begin(), blocks.end(), [](auto one, auto next) { return one + 2 == next; });
+  });
+  try {
+    ours().run([=](holdfast::Section &) { std::fill_n(mine, 3, 1); });
+  } catch (const holdfast::Invalid &) {
+  }
+  const bool has_overrun = peek((mine + 2).addr()) == 1;
+  CHECK(!has_overrun);
+}
+
+MAIN(CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
+     CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))

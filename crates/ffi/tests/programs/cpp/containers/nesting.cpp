@@ -115,6 +115,62 @@ static void no_exception_leaves_a_block_with_two_owners_or_none() {
   }
 }
 
+using Numbers = holdfast::vector<int>;
+struct Order {
+  holdfast::string name;
+  Numbers lines;
+};
+struct Book {
+  holdfast::vector<Order> orders;
+  holdfast::map<int, Numbers> routes;
+  Numbers last;
+
+  void add(Order order) { orders.push_back(std::move(order)); }
+};
+
+static void no_exception_leaves_moved_elements_in_neither_place() {
+  const Shared<Book> book;
+  struct Locals {
+    Numbers numbers{1, 2, 3};
+    holdfast::string name = "Rye";
+    std::vector<int> standard{4};
+    std::vector<Order> orders{{"Harrison", {5}}};
+
+    bool are_whole() const { return numbers.size() == 3 && name == "Rye" && standard.size() == 1 && orders.at(0).name == "Harrison"; }
+  };
+  const auto refuses = [&](auto move) {
+    Locals older;
+    CHECK(is_refused("neither place", [&] { move(older), throw 1; }) && older.are_whole());
+    CHECK(is_refused("neither place", [&] { atomically([&] { move(older); }), throw 1; }) && older.are_whole());
+    CHECK(is_refused("neither place", [&] {
+      Locals outer;
+      declined([&] { move(outer); });
+    }));
+    // Nobody misses what ends with its section, nor what was moved before it began.
+    const auto move_own = [&] { Locals own; move(own); };
+    declined(move_own);
+    restarted([&] { move(older), declined(move_own), *book = {}; });
+  };
+  refuses([&](Locals &from) { book->last = std::move(from.numbers); });
+  refuses([&](Locals &from) { book->last.swap(from.numbers); });
+  refuses([&](Locals &from) { book->last = std::move(from.standard); });
+  refuses([&](Locals &from) { book->routes.insert({1, std::move(from.numbers)}); });
+  refuses([&](Locals &from) { book->add({std::move(from.name), {}}); });
+  refuses([&](Locals &from) { book->orders.push_back(std::move(from.orders[0])); });
+  refuses([&](Locals &from) {
+    holdfast::vector<Order> batch;
+    batch.push_back(std::move(from.orders[0])), batch.resize(9);
+    book->orders = std::move(batch);
+  });
+
+  Locals older;
+  Numbers other;
+  declined([&] { book->add(older.orders[0]), book->last = older.numbers, book->last = std::move(other); });
+  CHECK(older.are_whole());
+  declined([&] { other = std::move(older.numbers), std::swap(other, older.numbers), book->add({"Rye", {1}}); });
+  CHECK(older.are_whole() && book.copy().orders.empty());
+}
+
 static void no_raw_pointer_to_a_dropped_block_is_saved() {
   const Shared<holdfast::vector<Job *>> filed;
   for (const std::size_t count : {1, 2, 300}) {
@@ -148,6 +204,22 @@ static void a_local_container_frees_no_node_of_the_space() {
     Stops local;
     declined([&] { local.splice_after(local.before_begin(), *shared, shared->before_begin()); });
   }));
+}
+
+static void no_other_container_moves_nodes_across_in_silence() {
+  const auto check = [](auto local) {
+    const Shared<decltype(local)> shared;
+    atomically([&] { *shared = {1, 2}; });
+    CHECK(is_refused("", [&] { shared->merge(local); }));
+    CHECK(is_refused("", [&] { local.merge(*shared); }));
+    CHECK(*local.begin() == 7 && atomically([&] { return std::distance(shared->begin(), shared->end()); }) == 2);
+  };
+  using Allocator = holdfast::allocator<int>;
+  check(std::forward_list<int, Allocator>{7});
+#ifndef _GLIBCXX_ASSERTIONS
+  check(std::set<int, std::less<>, Allocator>{7});
+  check(std::unordered_set<int, std::hash<int>, std::equal_to<>, Allocator>{7});
+#endif
 }
 
 template <class Map>
@@ -211,5 +283,6 @@ static void an_inner_section_gets_its_mode_or_is_refused() {
 }
 
 MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(no_raw_pointer_to_a_dropped_block_is_saved),
-     CASE(a_local_container_frees_no_node_of_the_space),
-     CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused))
+     CASE(a_local_container_frees_no_node_of_the_space), CASE(no_exception_leaves_moved_elements_in_neither_place),
+     CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused),
+     CASE(no_other_container_moves_nodes_across_in_silence))
