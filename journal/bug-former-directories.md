@@ -25,6 +25,6 @@ The same model mounted empty volumes faster than the nodes could refill them, wh
 **Cost.** A write of the markers for each takeover, and none on a commit's path or at a plain restart. A replaced disk counts only once a marker can be written. Where most directories are former, the cluster waits for the operator.
 
 **What is left.** The logs alone protect where all of a node's markers are lost or hidden with the directory, and where 0.2.0 left the directory and the first upgraded start is in it. They cannot for a single replica, or for directories that name each other: nothing on those machines then differs from an ordinary restart.
-A clone of a whole device has the same inodes, and is an old disk like any other.
+[Clones of a whole device, and copies beside a marker that cannot be written](bug-clone-leaves-its-original.md), were closed later.
 
 **Tests.** `former_directories.rs` in the commands' tests, the model `tenures`, the unit tests of `tenure.rs` and `route.rs`, and the cases `hidden-in-a-pair` and `late-volume-stays-empty`.

@@ -1,7 +1,5 @@
 # homes-never-age: a home whose leader changed within ten minutes never forgot anything
 
-**Fixed for leaders that last 10 s. For shorter terms it is open.**
-
 **How it showed.** Short programs filled three small nodes with their outcomes. One node was then restarted every 90 s. Thirteen minutes later the outcomes were still not packed, and no program could attach. Nothing was lost.
 
 **Found by.** A model that tested the nodes, on real processes.
@@ -16,5 +14,5 @@ A note in each replica's memory would not have done, since every node may restar
 **Cost.** One more kind of log command, and a last field of up to 10 KB in a home's checkpoint, which one of format 18 lacks. A leader logs about 30 small entries more in its first 80 minutes, and none after that.
 A failover still loses up to 10 s, or a ninth of the term.
 
-**What is open.** A home none of whose leaders lasts for 10 s does not age. `so_it_is_if_no_leader_lasts_for_ten_seconds` in `home/leader/tests.rs` shows it with terms of 9 s, and is expected to fail. Terms of 12 s pass.
-No fix was tried. Logging sooner would only move the limit.
+**Shorter terms.** A home none of whose leaders lasted for 10 s still did not age. So after its first 16 terms, a leader also logs its progress at the failover time, and whenever its term has doubled since: six small entries more.
+At least half of any term then counts, down to the time that it takes to notice that a leader is gone. `so_it_is_if_no_leader_lasts_for_ten_seconds` has terms of 9 s and 1 s.

@@ -22,4 +22,4 @@ Three details each answer a case:
 Nothing is added to a commit's path.
 
 ## What is left
-A node that works for over half of the time, in spells of over half of `--repair-ms`, keeps its replicas. So does one whose disk stalls for less than half of the time.
+A node that works for over half of the time, in spells of over half of `--repair-ms`, keeps its replicas. Stalls of a disk [add up](bug-short-stalls-never-add-up.md) if they come within 20 s of each other.

@@ -54,6 +54,6 @@ The audit repeats each event twice under its own load of 65 threads, and judges 
 Every group had a leader and every program had committed again within 0.7, 2.2 and 2.5 s. None of 27,806 sections and 33,472 calls was lost.
 
 ## Limits
-- A copy that was taken while the setting was on still has it, even after a withdrawal.
+- A copy that was taken while the setting was on still has it, even after a withdrawal, if [its marker](bug-trust-outlives-withdrawal.md) goes back with it.
 - A member that was down when the setting was given does not count towards a majority until it has logged that.
 - A group of two still needs the word for an empty disk, since the other disk is no majority.

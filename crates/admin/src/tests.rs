@@ -125,6 +125,18 @@ fn a_node_that_only_this_machine_cannot_reach_is_neither_leaderless_nor_awaited(
 }
 
 #[test]
+fn nobody_is_told_to_start_a_node_that_runs() {
+    let mut scene = Scene::new(3, 3, 1);
+    for node in 0..3 {
+        scene.of_home_0(node).standing = Standing::Probing;
+        scene.of_home_0(node).needs.doubted = vec![1];
+    }
+    let text = scene.status().to_string();
+    assert!(text.contains("Node 1 runs, but") && text.contains("--id 1 --accept-loss"), "{text}");
+    assert!(!text.contains("Bring the machine back") && !text.contains("holdfast node"), "{text}");
+}
+
+#[test]
 fn the_roots_verdict_on_a_node_names_the_cause() {
     for (obstacle, is_for_programs_only, words) in [
         (Obstacle::NoConnection, false, "other machines cannot connect to it: check its firewall"),

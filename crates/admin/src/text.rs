@@ -178,11 +178,27 @@ impl Status {
         if !self.may_give_up.is_empty() {
             let (nodes, ids) = (plural(self.may_give_up.len(), "node"), ids(&self.may_give_up));
             writeln!(f, "  If this lasts, the groups without a leader are waiting for {nodes} {ids}.")?;
-            writeln!(
-                f,
-                "  Bring the machine back first, with its own disk, if you can. That loses nothing:"
-            )?;
-            writeln!(f, "      {}", start(&self.may_give_up))?;
+            let is_up = |id: &u32| self.nodes.iter().any(|it| it.id == *id && it.state == NodeState::Up);
+            let (up, down): (Vec<u32>, Vec<u32>) = self.may_give_up.iter().copied().partition(is_up);
+            for node in up.iter().take(most) {
+                writeln!(
+                    f,
+                    "  Node {node} runs, but its directory may have lost entries that no other has."
+                )?;
+            }
+            if !up.is_empty() {
+                writeln!(
+                    f,
+                    "  If a volume is not mounted there, or `--dir` is wrong, mend that first. That loses nothing."
+                )?;
+            }
+            if !down.is_empty() {
+                writeln!(
+                    f,
+                    "  Bring the machine back first, with its own disk, if you can. That loses nothing:"
+                )?;
+                writeln!(f, "      {}", start(&down))?;
+            }
             writeln!(
                 f,
                 "  If that disk is gone for good, this goes on without it, and trusts the remaining disks:"

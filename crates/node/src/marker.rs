@@ -323,6 +323,18 @@ mod tests {
     }
 
     #[test]
+    fn it_tells_an_old_directory_that_trust_was_withdrawn() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("marker");
+        let mut old = note(7, 5);
+        old.trust.follow(true, 3);
+        let mut new = old.clone();
+        new.trust.follow(false, 9);
+        settle(&mut markers(&path), &new);
+        assert!(recalled(&path, old).trust.is_withdrawn_since(3));
+    }
+
+    #[test]
     fn a_write_that_fails_is_tried_again() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("later/marker");

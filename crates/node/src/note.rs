@@ -21,13 +21,19 @@ use crate::tenure::Tenures;
 /// Written in this order, so the first is never the older.
 const NAMES: [&str; 2] = ["note", "note.copy"];
 
-/// What a note or a marker holds. New fields go at the end, where older releases ignore them.
+/// What a note or a marker holds. New fields go at the end of [`Noted::stored`], where older releases ignore them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Noted {
     pub note: Note,
     pub tenures: Tenures,
     /// For the operator: where the last of those began, or in a note, where it was written.
     pub last_path: String,
+}
+
+impl Noted {
+    fn stored(&self) -> impl Serialize {
+        (self, self.note.trust)
+    }
 }
 
 pub struct NoteFile {
@@ -44,7 +50,8 @@ impl NoteFile {
         let mut wanted = first.or(copy).unwrap_or_default();
         // The last start is not kept up here, and may be of a future that was given up.
         wanted.note.last_start = 0;
-        let write = move |it: &Noted| NAMES.iter().try_for_each(|name| write_in(&dir, Path::new(name), it));
+        let write =
+            move |it: &Noted| NAMES.iter().try_for_each(|name| write_in(&dir, Path::new(name), &it.stored()));
         let scribe = Scribe::new(NAMES[0], is_written.then(|| wanted.clone()), write);
         let note = wanted.note.clone();
         (NoteFile { wanted, scribe }, note)
@@ -105,7 +112,7 @@ fn read_from(file: io::Result<File>, path: &Path) -> Option<Noted> {
 
 pub fn write(path: &Path, note: &Noted) -> io::Result<()> {
     let name = path.file_name().ok_or(io::ErrorKind::InvalidFilename)?;
-    write_in(&DirHandle::open(&path.with_file_name("."))?, Path::new(name), note)
+    write_in(&DirHandle::open(&path.with_file_name("."))?, Path::new(name), &note.stored())
 }
 
 pub fn write_in(dir: &DirHandle, name: &Path, value: &impl serde::Serialize) -> io::Result<()> {
@@ -129,7 +136,9 @@ pub fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
 fn parse(bytes: &[u8]) -> Option<Noted> {
     // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
     let padded = [checked_body(bytes)?, &[0; 64]].concat();
-    Some(message::decode(&padded).ok()?.0)
+    let (mut noted, trust): (Noted, _) = message::decode(&padded).ok()?.0;
+    noted.note.trust = trust;
+    Some(noted)
 }
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ pub struct Records {
     /// None in a salvage.
     markers: Option<Markers>,
     tenant: Tenant,
+    /// The groups for which the markers' files named another directory at the start, be it the one of which this is a copy.
+    named_another: ByGroup<bool>,
     path: String,
     takeover: Option<Takeover>,
     is_noted: bool,
@@ -40,7 +42,10 @@ impl Records {
         node: &mut Node,
     ) -> Records {
         let path = dir.canonicalize().as_deref().unwrap_or(dir).display().to_string();
-        let mut records = Records { note, markers, tenant, path, takeover: None, is_noted: false };
+        let marked = markers.as_ref().map(|it| it.tenures().clone()).unwrap_or_default();
+        let named_another = marked.zip(&marked, |it, _| it.is_some_and(|it| it.tenant != tenant));
+        let mut records =
+            Records { note, markers, tenant, named_another, path, takeover: None, is_noted: false };
         if let Some(markers) = &mut records.markers {
             if records.note.note_path(&records.path) {
                 records.note.record(&tenant.presumed_tenures(markers.tenures(), node.newest_view_version()));
@@ -76,7 +81,7 @@ impl Records {
             return;
         };
         if self.takeover.is_none() && node.tenancies().values().any(|it| it != Tenancy::Current) {
-            self.takeover = Takeover::begin(self.tenant, markers.tenures(), node, now);
+            self.takeover = Takeover::begin(self.tenant, markers.tenures(), &self.named_another, node, now);
             if let Some(takeover) = &self.takeover {
                 markers.record(&takeover.tenures, &self.path);
             }
@@ -103,14 +108,20 @@ fn tenancies(tenant: Tenant, note: &NoteFile, markers: &Markers) -> ByGroup<Tena
 
 impl Takeover {
     /// Once all of the node's replicas have caught up it takes every group, so that a new replica need not wait for the markers.
-    fn begin(tenant: Tenant, known: &Tenures, node: &Node, now: Now) -> Option<Takeover> {
+    fn begin(
+        tenant: Tenant,
+        known: &Tenures,
+        named_another: &ByGroup<bool>,
+        node: &Node,
+        now: Now,
+    ) -> Option<Takeover> {
         let due = Vec::from_iter(node.groups_awaiting_marker());
-        let needs_a_marker = due.iter().any(|&group| node.tenancies().of(group) == Tenancy::Former);
+        let needs_a_marker = due.iter().any(|&group| named_another.of(group));
         let groups = (!node.has_caught_up_everywhere()).then_some(due);
         if groups.as_ref().is_some_and(Vec::is_empty) {
             return None;
         }
-        let needs_a_marker = needs_a_marker || groups.is_none() && node.tenancies().rest == Tenancy::Former;
+        let needs_a_marker = needs_a_marker || groups.is_none() && named_another.rest;
         Some(Takeover {
             tenures: tenant.take_over(groups, known, node.newest_view_version()),
             began: now,

@@ -1,10 +1,15 @@
 //! A directory that its node has left counts as an empty one.
 
 use std::fs;
+use std::path::Path;
 
 use holdfast_testbed::{Cluster, GroupState};
 
 use crate::*;
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
 
 /// Moves each node in turn to an empty directory, or to a copy, and then starts all in the directories that they left.
 fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
@@ -15,14 +20,7 @@ fn assert_the_past_is_not_served(copies: bool, keeps_markers: bool) {
         cluster.stop(node);
         fs::rename(dir, dir.with_extension("first")).unwrap();
         if copies {
-            assert!(
-                Command::new("cp")
-                    .arg("-a")
-                    .args([&dir.with_extension("first"), dir])
-                    .status()
-                    .unwrap()
-                    .success()
-            );
+            copy(&dir.with_extension("first"), dir);
         }
         cluster.start_node(node);
         cluster.wait_healthy();
@@ -67,4 +65,29 @@ fn nor_do_they_if_the_markers_are_lost() {
 #[test]
 fn nor_do_the_originals_of_directories_that_were_moved_by_copying() {
     assert_the_past_is_not_served(true, true);
+}
+
+/// The original would still count.
+#[test]
+fn a_copy_takes_over_only_once_a_marker_can_be_written() {
+    let mut cluster = Cluster::start(3, 3);
+    let dir = cluster.dir(2);
+    let names_it = |marker: Vec<u8>| {
+        String::from_utf8_lossy(&marker).contains(dir.canonicalize().unwrap().to_str().unwrap())
+    };
+    let marker = cluster.marker(2);
+    cluster.wait_for("a marker", |_| fs::read(&marker).is_ok_and(names_it));
+    cluster.stop(2);
+    fs::rename(&dir, dir.with_extension("first")).unwrap();
+    copy(&dir.with_extension("first"), &dir);
+    // A marker is written under this name first.
+    let obstacle = marker.with_extension("new");
+    _ = fs::remove_file(&obstacle);
+    fs::create_dir(&obstacle).unwrap();
+    cluster.start_node(2);
+    cluster.wait_for("the cause", |it| format!("{it:#}").contains("once it can write its marker"));
+    count(&attach(cluster.folder()), 1);
+    assert!(!cluster.wait_for("a status", |_| true).root.caught_up.contains(&2));
+    fs::remove_dir(obstacle).unwrap();
+    cluster.wait_healthy();
 }

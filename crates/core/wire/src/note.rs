@@ -7,6 +7,7 @@ use crate::ids::{NodeId, Position};
 use crate::layout::NodeInfo;
 use crate::levels::InForce;
 use crate::time::Time;
+use crate::trust::Setting;
 
 /// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
 ///
@@ -32,6 +33,9 @@ pub struct Note {
     pub last_start: u64,
     /// The cluster's [level](crate::levels). A release that does not speak the required one leaves the directory alone.
     pub level: InForce,
+    /// Whether disks are trusted. By this a marker exposes a copy from before a withdrawal. The driver stores it behind its own fields.
+    #[serde(skip)]
+    pub trust: Setting,
 }
 
 impl Note {
@@ -57,6 +61,10 @@ impl Note {
         }
         if other.leavers.as_of > self.leavers.as_of {
             self.leavers.clone_from(&other.leavers);
+            has_learned = true;
+        }
+        if other.trust > self.trust {
+            self.trust = other.trust;
             has_learned = true;
         }
         self.last_start = self.last_start.max(other.last_start);

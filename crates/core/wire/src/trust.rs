@@ -18,3 +18,24 @@ pub struct Disks {
     /// The directory of each member's last admission. It outlasts that admission, and is kept whether or not disks are trusted.
     pub directories: BTreeMap<NodeId, DirectoryId>,
 }
+
+/// The setting as a node last saw it in the view. The later one is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Setting {
+    view_version: u64,
+    is_on: bool,
+}
+
+impl Setting {
+    /// Takes it from a view of this version. Versions go back if every directory is put back, and the news must still count as later.
+    pub fn follow(&mut self, is_on: bool, view_version: u64) {
+        if is_on != self.is_on {
+            *self = Setting { view_version: view_version.max(self.view_version + 1), is_on };
+        }
+    }
+
+    /// Whether the promise was withdrawn after the view of that version.
+    pub fn is_withdrawn_since(self, view_version: u64) -> bool {
+        !self.is_on && self.view_version > view_version
+    }
+}

@@ -32,11 +32,14 @@ impl DirHandle {
         Ok(DirHandle(openat(base, path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
     }
 
-    /// Tells it from a copy, and outlasts a rename or a reboot: the inode's number, and its time of birth where that is kept.
+    /// Tells it from a copy or a clone, and outlasts a rename or a reboot: the inode's number, and where they can be had, its time of
+    /// birth and its volume's name.
     pub fn inode(&self) -> io::Result<u64> {
         let metadata = self.0.metadata()?;
         let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        Ok(metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
+        Ok(metadata.ino().rotate_left(32)
+            ^ born.unwrap_or_default().as_nanos() as u64
+            ^ crate::volume::fingerprint(&self.0))
     }
 
     /// The names of all that it holds, in no order.

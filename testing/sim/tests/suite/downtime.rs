@@ -111,6 +111,18 @@ fn a_node_that_is_mostly_up_keeps_its_replicas() {
 }
 
 #[test]
+fn replicas_on_a_disk_that_stalls_for_a_quarter_of_the_time_are_rebuilt_elsewhere() {
+    for node in [0, 3] {
+        let (mut world, _) = busy_stage();
+        let is_emptied = (0..12).any(|_| {
+            world.drive(node).stalled_until = world.now() + 2 * SECOND;
+            world.run_until(8 * SECOND, |world| world.view().is_some() && holds_nothing(world, node))
+        });
+        assert!(is_emptied, "node {node}");
+    }
+}
+
+#[test]
 fn nothing_moves_when_all_disks_stall_for_most_of_the_time() {
     let mut setup = Setup::new(5, 2, 3);
     setup.layout.timing.repair_ms = REPAIR / MILLI;

@@ -1,6 +1,7 @@
 //! Disks that something else has filled. Their logs keep room for reads, votes and backups.
 
-use holdfast_client::Mode;
+use holdfast_client::{Mode, Try};
+use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{NodeId, Peer};
@@ -9,8 +10,12 @@ use crate::stage::*;
 
 /// [`X`] is 7.
 fn stage_with_full(nodes: &[NodeId]) -> (World, Peer) {
+    fill(Setup::new(3, 2, 3), nodes)
+}
+
+fn fill(setup: Setup, nodes: &[NodeId]) -> (World, Peer) {
     let storage = holdfast_storage::Config { min_segment_bytes: 128 << 10, ..Default::default() };
-    let (mut world, a, _) = stage_with(Setup { storage, ..Setup::new(3, 2, 3) });
+    let (mut world, a, _) = stage_with(Setup { storage, ..setup });
     for at in [X, Y, Z] {
         write(&mut world, a, at, 7);
     }
@@ -59,4 +64,27 @@ fn one_full_disk_keeps_room_for_its_vote() {
     assert_eq!(read(&mut world, reader, [X]), Ok([7]));
     world.disk(0).set_capacity(1 << 30);
     await_whole(&mut world);
+}
+
+/// Node 0's log cannot take what it has missed, so it cannot help to admit the restarted node.
+#[test]
+fn the_others_may_restart_beside_a_disk_that_has_long_been_full() {
+    for (trusts_disks, down_for) in [(false, 0), (false, 4 * SECOND), (true, 0), (true, 4 * SECOND)] {
+        let (mut world, a) = fill(Setup { trusts_disks, ..Setup::new(3, 2, 3) }, &[0]);
+        for (value, node) in (8..).zip([2, 1, 2, 2, 1, 1]) {
+            for _ in 0..100 {
+                let body = async |it: &mut Try<Program>| it.write(Z, &[1; 4096]);
+                world.perform(a, async move |program| run(&program, Mode::Writing, body).await).unwrap();
+            }
+            world.kill(Peer::Node(node), Death::Killed);
+            world.run_for(down_for);
+            world.start(node);
+            world.run_for(6 * SECOND);
+            write(&mut world, a, X, value);
+            let reader = world.attach();
+            assert_eq!(read(&mut world, reader, [X]), Ok([value]));
+        }
+        world.disk(0).set_capacity(1 << 30);
+        await_whole(&mut world);
+    }
 }

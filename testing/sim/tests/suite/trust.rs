@@ -227,6 +227,31 @@ fn a_copy_from_before_the_promise_makes_no_majority() {
     assert_serves(&mut world, 2);
 }
 
+/// Node 0's directory goes back to before the withdrawal, which node 2 has missed. Its marker stays.
+#[test]
+fn nor_does_a_copy_from_before_the_withdrawal() {
+    let (mut world, a) = stage_trusting(3);
+    let (old, mut note) = (world.drive(0).disk.copy(), world.note(0).clone());
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::TrustDisks(false)]);
+    world.run_for(2 * SECOND);
+    write(&mut world, a, X, 2);
+    lose_all_power(&mut world);
+    note.learn_from(world.note(0));
+    put_disk(&mut world, 0, old);
+    world.set_note(0, note);
+    start_all_but(&mut world, 1);
+    assert_blocked(&mut world);
+    world.start(1);
+    assert_serves(&mut world, 2);
+
+    set(&mut world, true);
+    lose_all_power(&mut world);
+    start_all_but(&mut world, 1);
+    assert_serves(&mut world, 2);
+}
+
 #[test]
 fn a_restarted_node_that_cannot_reach_the_leader_does_not_depose_it() {
     let (mut world, _) = stage_trusting(3);

@@ -82,6 +82,8 @@ pub enum LogUse {
     Tries,
     /// New epochs for programs.
     Programs,
+    /// Entries that the others have committed without this disk. There may be no end to them.
+    Backlog,
 }
 
 impl LogUse {
@@ -89,6 +91,7 @@ impl LogUse {
         match self {
             LogUse::Tries => disk.last_segment_bytes,
             LogUse::Programs => disk.last_segment_bytes / 3,
+            LogUse::Backlog => disk.last_segment_bytes / 4,
         }
     }
 }
@@ -515,8 +518,19 @@ impl<S> Host<S> {
     /// Whether a leader's entry of this size leaves the last segment of a full disk alone.
     #[inline]
     pub fn spares_last_segment(&self, entry_bytes: u64) -> bool {
+        self.fits_full_disk(LogUse::Tries, entry_bytes)
+    }
+
+    /// Whether a follower can still log its votes after so much of a backlog.
+    pub(crate) fn spares_room_to_vote(&self, entry_bytes: u64) -> bool {
+        let can_grow = |disk: DiskRoom| self.log_room_bytes(&disk) > disk.slack_bytes as i64 / 4;
+        self.fits_full_disk(LogUse::Backlog, entry_bytes) || self.room.disk.is_some_and(can_grow)
+    }
+
+    #[inline]
+    fn fits_full_disk(&self, log_use: LogUse, entry_bytes: u64) -> bool {
         let fits = |disk: DiskRoom| {
-            self.unseen_bytes(&disk) + entry_bytes + LogUse::Tries.leaves_bytes(&disk) <= disk.unwritten_bytes
+            self.unseen_bytes(&disk) + entry_bytes + log_use.leaves_bytes(&disk) <= disk.unwritten_bytes
         };
         !self.health.disk_low || self.room.disk.is_none_or(fits)
     }

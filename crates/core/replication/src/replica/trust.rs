@@ -31,6 +31,14 @@ pub(super) fn follow_view<S>(core: &mut Core, cx: &Host<S>) {
     }
 }
 
+/// Whether this replica's log has the setting, and its node has not seen that withdrawn. If it has, the log may be an old copy.
+pub(super) fn covers_own_disk<S>(core: &Core, cx: &Host<S>) -> bool {
+    let members = core.latest_members();
+    members.disks.are_trusted
+        && !cx.identity.is_copy
+        && !cx.identity.note.trust.is_withdrawn_since(members.view_version)
+}
+
 /// The members whose disks count, if they are a quorum of each configuration and each has the setting.
 ///
 /// `configurations` are the committed members and all later ones.

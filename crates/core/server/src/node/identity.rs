@@ -126,6 +126,9 @@ impl Node {
             cx.inputs.identity.last_registered_at =
                 cx.identity.registered_at.or(cx.identity.last_registered_at);
         }
+        if cx.identity.is_registered() {
+            cx.inputs.identity.note.trust.follow(cx.inputs.view.root.trusts_disks, cx.inputs.view.version);
+        }
         let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
         let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
         // It goes back too, for an operator who has put every directory back on purpose. But a view that is older than this

@@ -50,8 +50,10 @@ impl Node {
     /// For the operator, whose command must be able to read it.
     pub(super) fn tenancy_setback(&self) -> Option<(GroupId, Setback, u32)> {
         let is_former = |group| self.tenancies().of(group) == Tenancy::Former;
-        let (group, replica) = self.replicas.iter().find(|&(group, _)| is_former(group))?;
-        let setback = if replica.has_caught_up() { Setback::AwaitsMarker } else { Setback::OtherDirectory };
+        let (group, setback) = match self.groups_awaiting_marker().next() {
+            Some(group) => (group, Setback::AwaitsMarker),
+            None => (self.replicas.iter().find(|&(group, _)| is_former(group))?.0, Setback::OtherDirectory),
+        };
         (self.cx.identity.note.level.written >= Level::SECOND).then_some((group, setback, 1))
     }
 }

@@ -37,7 +37,7 @@ impl Absences {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Work {
     Unable,
-    /// It seems well, but has only just come back.
+    /// It seems well, but has only just come back, or has lately stalled.
     Unproven,
     Able,
 }

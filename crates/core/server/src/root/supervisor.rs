@@ -28,6 +28,8 @@ struct NodeReports {
     free_pages: u64,
     is_full_of_outcomes: bool,
     is_fit: bool,
+    /// When it was last unfit, other than just after an absence.
+    faltered_at: Option<Now>,
     /// The last that asked to be registered, and since when it has been heard without a break.
     process: Option<ProcessId>,
     running_since: Now,
@@ -101,6 +103,8 @@ impl Supervisor {
         let distrusted_since =
             report.is_distrusted.then(|| known.and_then(|known| known.distrusted_since).unwrap_or(now));
         let Report { has_room, free_pages, is_full_of_outcomes, is_fit, .. } = *report;
+        let falters = !is_fit && now >= running_since + cx.timers.probation && !cx.view.duty(node).restarts();
+        let faltered_at = falters.then_some(now).or(known.and_then(|known| known.faltered_at));
         self.nodes.insert(
             node,
             NodeReports {
@@ -111,6 +115,7 @@ impl Supervisor {
                 free_pages,
                 is_full_of_outcomes,
                 is_fit,
+                faltered_at,
                 process,
                 running_since,
                 distrusted_since,
@@ -173,12 +178,15 @@ impl Supervisor {
         // Its small answers get through, but it could not take a large entry, or pass one on.
         let loses_entries = (cx.health.suspects.verdict_on(node))
             .is_some_and(|it| it.obstacle == Obstacle::NoLargePackets && !it.is_for_programs_only);
+        let relapse = cx.timers.memory.min(cx.shared.config.layout.timing.repair());
         match self.nodes.get(&node).filter(|_| !self.is_silent(node, cx)) {
             // It is unfit by order.
             Some(_) if view.duty(node) == Duty::Resting => Work::Unproven,
             Some(it) if !it.is_fit || loses_entries => Work::Unable,
             Some(it) if it.until < it.running_since + cx.timers.probation => Work::Unproven,
             Some(it) if cx.clock.now > it.until + cx.timers.stall => Work::Unproven,
+            // So stalls that keep coming add up, however short they are.
+            Some(it) if it.faltered_at.is_some_and(|at| cx.clock.now < at + relapse) => Work::Unproven,
             Some(_) => Work::Able,
             None if self.replays.is_awaited(node, cx) => Work::Unproven,
             None => Work::Unable,

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_wire::ids::Epoch;
+use holdfast_wire::ids::{Epoch, Term};
 use holdfast_wire::message::Readers;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::CHORE_INTERVAL;
@@ -21,10 +21,15 @@ use crate::home::state::State;
 use crate::home::versions::Versions;
 use crate::host::Host;
 
+/// So few leaders cannot have lost much time between them.
+const FEW_TERMS: Term = 16;
+
 pub(super) struct Retention {
     pub versions: Versions,
     /// The home's, with what this leader has yet to apply. Its time served is as of `logged_at`.
     calendar: Calendar,
+    /// The home has had many leaders, so this one may not last either.
+    may_be_brief: bool,
     led_from: Now,
     logged_at: Now,
     /// A slow try has put the sweeps off since then.
@@ -32,13 +37,14 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub fn new(stamp: Time, state: &mut State, cx: &Host) -> Retention {
+    pub fn new(term: Term, stamp: Time, state: &mut State, cx: &Host) -> Retention {
         // A root that was forced on may have issued stamps below commits that had returned, and only the leader of that time knew.
         let kept = state.versions.take().filter(|_| !cx.shared.is_salvage);
         let begin = || Versions::new(stamp, cx.shared.version_budgets.leader_bytes, &state.pages);
         Retention {
             versions: kept.unwrap_or_else(begin),
             calendar: state.books.calendar.clone(),
+            may_be_brief: term > FEW_TERMS,
             led_from: cx.clock.now,
             logged_at: cx.clock.now,
             has_news: false,
@@ -80,9 +86,7 @@ impl Retention {
         let served = self.calendar.served + unlogged;
         let steps_without_sweep = self.calendar.steps_without_sweep;
         if served < cx.shared.config.age_step {
-            // A failover loses no more than this, and a leader that has lasted logs nothing but the steps.
-            let most_unlogged = (CHORE_INTERVAL * 10).max((self.logged_at - self.led_from) / 8);
-            if self.has_news || unlogged >= most_unlogged {
+            if self.has_news || unlogged >= self.most_unlogged(cx) {
                 log.push(self.note(Progress { served, step: None, steps_without_sweep }, cx));
             }
             return false;
@@ -95,6 +99,17 @@ impl Retention {
         let progress = Progress { served: Duration::ZERO, step: Some(time), steps_without_sweep };
         log.push_together(age, self.note(progress, cx));
         true
+    }
+
+    /// A failover loses no more than this, and a leader that has lasted logs nothing but the steps.
+    fn most_unlogged(&self, cx: &Host) -> Duration {
+        let logged = self.logged_at - self.led_from;
+        let usual = CHORE_INTERVAL * 10;
+        if self.may_be_brief && logged < usual {
+            logged.max(cx.timers.failover).min(usual - logged)
+        } else {
+            usual.max(logged / 8)
+        }
     }
 
     fn note(&mut self, progress: Progress, cx: &Host) -> Command {

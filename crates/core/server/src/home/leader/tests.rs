@@ -312,10 +312,7 @@ fn so_it_is_if_no_leader_lasts_for_ten_seconds() {
         }
         bench.state.pages.emptied_count() == 0
     };
-    assert!(is_forgotten_with_terms_of(12));
-    holdfast_known::known_issue("homes-never-age", "is still there", || {
-        assert!(is_forgotten_with_terms_of(9), "the page is still there");
-    });
+    assert_eq!([12, 9, 1].map(is_forgotten_with_terms_of), [true; 3]);
 }
 
 #[test]
