@@ -148,10 +148,14 @@ fn losses_that_no_hand_over_cures_do_not_keep_homes_moving() {
 /// All links are alike, so no node would make a better leader.
 #[test]
 fn a_slight_loss_that_all_suffer_causes_no_election() {
-    let [calm, lossy] = [0, 2].map(|percent| elections_under(Setup::new(5, 2, 5), true, |_| percent));
-    assert_eq!(calm, 0);
+    assert_eq!([0, 1, 2].map(|percent| elections_under(Setup::new(5, 2, 5), true, |_| percent)), [0; 3]);
+}
+
+#[test]
+fn nor_does_one_that_is_near_the_threshold() {
+    let lossy: u64 = (3..6).map(|percent| elections_under(Setup::new(5, 2, 3), true, |_| percent)).sum();
     known_issue("slight-loss-moves-homes", "needless elections", || {
-        assert!(lossy == 0, "{lossy} needless elections in a minute");
+        assert!(lossy == 0, "{lossy} needless elections in three minutes");
     });
 }
 

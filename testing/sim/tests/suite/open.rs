@@ -272,7 +272,6 @@ fn sections_on_different_lines_do_not_conflict_across_a_restart_of_all_replicas(
 
 #[test]
 fn thirty_small_homes_move_to_new_nodes_within_30_s() {
-    const TOO_LONG: &str = "the move took over 30 s";
     let (mut world, ..) =
         stage_with(Setup { latency: 16 * MILLI, disk_latency: 16 * MILLI, ..Setup::new(30, 30, 3) });
     let (view, began) = (world.view().unwrap().clone(), world.now());
@@ -282,7 +281,6 @@ fn thirty_small_homes_move_to_new_nodes_within_30_s() {
     };
     assert!(world.run_until(60 * SECOND, has_moved));
     let took = world.now() - began;
-    known_issue("small-homes-move-slowly", TOO_LONG, || {
-        assert!(took <= 30 * SECOND, "{TOO_LONG}: {took} us")
-    });
+    assert!(took <= 30 * SECOND, "{took} us");
+    println!("{took} us");
 }

@@ -96,9 +96,9 @@ fn leaders_keep_their_homes_when_all_round_trips_leap() {
         world.run_for(5 * SECOND);
         elections(&world) - before
     };
-    assert_eq!(elections_at(150), 0);
+    assert_eq!([150, 250].map(elections_at), [0, 0]);
     known_issue("round-trips-leap", "were replaced", || {
-        assert_eq!(elections_at(300), 0, "they were replaced")
+        assert_eq!([300, 400].map(elections_at), [0, 0], "they were replaced")
     });
 }
 

@@ -3,10 +3,10 @@
 use holdfast_sim::load;
 use holdfast_sim::world::{Death, Traffic};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
-use holdfast_wire::{GroupId, Peer};
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::scale::large;
-use crate::stage::await_whole;
+use crate::stage::{Y, await_whole, stage, write};
 
 /// By then the nodes have forgotten how late all was at their start.
 const SETTLED: Micros = 41 * SECOND;
@@ -80,6 +80,23 @@ fn a_dormant_home_fails_over_as_soon_as_the_root() {
     assert!(dormant.iter().sum::<u64>() <= awake.iter().sum(), "{dormant:?} against {awake:?}");
     // The failover time, and one election.
     assert!(dormant.iter().all(|&ms| ms < 240), "{dormant:?}");
+}
+
+#[test]
+fn so_does_one_whose_leader_falls_silent_on_a_node_that_goes_on() {
+    let home = GroupId::Home(1);
+    for phase in 0..4 {
+        let (mut world, a, _) = stage();
+        world.run_for(SETTLED + phase * 250 * MILLI);
+        let (leader, began) = (Peer::Node(world.leader(home).unwrap()), world.now());
+        world.intercept(move |it| match &it.message {
+            Message::Replica(message) => message.group == home && [it.from, it.to].contains(&leader),
+            Message::ToHome(1, ..) | Message::WhoLeads(GroupId::Home(1)) => it.to == leader,
+            _ => false,
+        });
+        write(&mut world, a, Y, 1);
+        assert!(world.now() < began + SECOND, "{} us", world.now() - began);
+    }
 }
 
 #[test]

@@ -56,6 +56,14 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Somebody has looked for the leader here, and may have asked it in vain. So its node's probes no longer speak for it.
+    pub fn handle_search(&mut self, cx: &mut Host<M::Shared>) {
+        if let Some(leader) = self.core.raft.leader().filter(|&it| it != cx.me() && self.core.is_dormant) {
+            self.core.is_dormant = false;
+            self.core.send(leader, ReplicaBody::Hello, cx);
+        }
+    }
+
     /// In a follower that is about to answer `leader`.
     #[inline]
     pub(super) fn follow_dormancy(&mut self, leader: NodeId, cx: &Host<M::Shared>) {

@@ -32,6 +32,8 @@ use self::machines::Machines;
 
 /// One home in this many may be copying at a time, and always two.
 const HOMES_PER_COPY: usize = 16;
+/// A copy of so many takes no longer than a change of members.
+const SMALL_HOME_PAGES: u64 = 2048;
 
 /// What never changes in a cluster, as far as planning needs it.
 #[derive(Debug)]
@@ -212,7 +214,12 @@ impl<'a> Plan<'a> {
 
     /// Whether a newcomer is being filled. One that cannot be loads no disk or link, nor does the rest of a move.
     fn is_copying(&self, group: &Group) -> bool {
-        group.newcomers().any(|node| self.can_be_filled(node) && !group.facts.stalled.contains(&node))
+        // Several newcomers are promoted one by one. In a small home they are full long before that.
+        let take_turns = group.facts.pages <= SMALL_HOME_PAGES && group.facts.learners.len() > 1;
+        let is_full = |node| take_turns && group.facts.learners.contains(&node);
+        group
+            .newcomers()
+            .any(|node| self.can_be_filled(node) && !group.facts.stalled.contains(&node) && !is_full(node))
     }
 
     fn can_be_filled(&self, node: NodeId) -> bool {
