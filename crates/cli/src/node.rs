@@ -121,7 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
         id,
-        dir: args.dir,
+        dir: holdfast_storage::above_mounts(args.dir),
         marker_dir: args.marker_dir,
         is_first_start: args.first_start,
         copy_to: args.copy_to,

@@ -28,9 +28,21 @@ fn location(directory: &DirHandle) -> Option<PathBuf> {
     std::fs::read_link(format!("/proc/self/fd/{}", directory.as_fd().as_raw_fd())).ok()
 }
 
+/// The same path, but from the top if it is relative and a mount hides the working directory.
+pub fn above_mounts(path: PathBuf) -> PathBuf {
+    let is_hidden =
+        |top: &PathBuf| stat(top).is_ok_and(|top| stat(".").is_ok_and(|own| inode(own) != inode(top)));
+    match std::env::current_dir().ok().filter(is_hidden) {
+        Some(top) => top.join(path),
+        None => path,
+    }
+}
+
 impl Route {
     pub fn new(path: &Path, directory: &DirHandle) -> Route {
-        Route { path: path.into(), ancestors: ancestors(path).collect(), location: location(directory) }
+        // A relative path would stay beneath a mount on the working directory.
+        let path = std::path::absolute(path).ok().filter(|it| it.exists()).unwrap_or(path.into());
+        Route { ancestors: ancestors(&path).collect(), path, location: location(directory) }
     }
 
     /// Whether the path now leads to another directory, or into another folder that has none yet, as on a new volume.

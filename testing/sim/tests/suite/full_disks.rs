@@ -88,3 +88,18 @@ fn the_others_may_restart_beside_a_disk_that_has_long_been_full() {
         await_whole(&mut world);
     }
 }
+
+#[test]
+fn a_full_disk_leaves_a_pair_although_it_cannot_be_compared() {
+    let (mut world, a) = fill(Setup::new(4, 2, 2), &[0]);
+    assert!(subtract(&mut world, a, 5_000) < 5_000);
+    world.spawn(a, async |program| {
+        loop {
+            _ = run(&program, Mode::Writing, async |it| it.write(Z, &[1; 8])).await;
+            program.sleep(20 * MILLI).await;
+        }
+    });
+    resize(&mut world, 0, &[0]);
+    await_removal(&mut world, &[0]);
+    assert_eq!(read(&mut world, a, [X]), Ok([7]));
+}

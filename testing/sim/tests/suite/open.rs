@@ -282,5 +282,4 @@ fn thirty_small_homes_move_to_new_nodes_within_30_s() {
     assert!(world.run_until(60 * SECOND, has_moved));
     let took = world.now() - began;
     assert!(took <= 30 * SECOND, "{took} us");
-    println!("{took} us");
 }

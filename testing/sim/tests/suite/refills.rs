@@ -1,7 +1,7 @@
 //! How soon an empty disk is full again.
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Limp, Program, Weather};
+use holdfast_sim::world::{Death, Limp, Program, Weather};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 
 use crate::outrun::return_with_an_empty_disk;
@@ -62,4 +62,22 @@ fn a_copy_goes_beyond_its_steady_pace_only_while_each_part_is_acknowledged_at_on
         let took = time_to_refill(&mut world);
         assert!(expected.contains(&took), "{took} with answers {lateness} late");
     }
+}
+
+/// Meanwhile it follows no mount.
+#[test]
+fn a_node_covers_only_for_a_peer_that_is_being_refilled() {
+    let covering = |world: &World| {
+        Vec::from_iter(
+            world.nodes().filter(|&it| world.node(it).is_some_and(|it| it.covers_for_a_newcomer())),
+        )
+    };
+    let setup = Setup { chunk_bytes: 64 << 10, stream_bytes_per_s: 1 << 20, ..Setup::new(5, 1, 3) };
+    let mut world = filled(Setup { memory_budget_bytes: 1 << 20, ..setup }, 4 << 20);
+    world.kill(holdfast_wire::Peer::Node(4), Death::PowerLoss);
+    return_with_an_empty_disk(&mut world, 2);
+    world.run_for(2 * SECOND);
+    assert_eq!(covering(&world), [0, 1]);
+    world.run_for(10 * SECOND);
+    assert_eq!(covering(&world), [0; 0]);
 }

@@ -73,7 +73,14 @@ struct LastPass {
 /// How many members must agree on a page before a leaver goes. Three include two that are not the leaver's heir, and one wrong
 /// replica cannot be both. A pair has no two such without its leavers, so there all must agree.
 fn witnesses_needed<S>(core: &Core, cx: &Host<S>) -> usize {
-    let members = core.members().all().filter(|&node| !cx.view.is_given_up(node)).count();
+    // It would never reach the entry that is compared.
+    let is_full_leaver = |node| {
+        core.members().learners.contains(&node)
+            && !cx.wanted(core.group).contains(&node)
+            && core.peers.get(node).is_some_and(|it| it.is_out_of_log())
+    };
+    let members =
+        core.members().all().filter(|&node| !cx.view.is_given_up(node) && !is_full_leaver(node)).count();
     if cx.wanted(core.group).len() < 3 { members } else { members.min(3) }
 }
 

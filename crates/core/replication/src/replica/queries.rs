@@ -70,9 +70,23 @@ impl<M: StateMachine> Replica<M> {
 
     /// Whether its group is serving, and counts on it while another member catches up.
     pub fn covers_for_a_newcomer(&self, cx: &Host<M::Shared>) -> bool {
+        // One that is dead, or has no room, would be waited for in vain.
+        let is_catching_up = |node| {
+            let peer = self.core.peers.get(node);
+            let heard_at = cx.estimates.heard_at(node).max(peer.map(|it| it.heard_at));
+            node != cx.me()
+                && !self.core.counts(node)
+                && heard_at.is_some_and(|at| cx.clock.now < at + cx.timers.give_up)
+                && peer.is_none_or(|it| it.room != RoomNote::Unhoused)
+        };
         self.is_confirmed()
             && self.election.has_live_leader(&self.core, cx)
-            && self.core.latest_members().admitted.iter().any(|it| it.at.index > self.all_hold)
+            && self
+                .core
+                .latest_members()
+                .admitted
+                .iter()
+                .any(|it| it.at.index > self.all_hold && is_catching_up(it.node))
     }
 
     /// The flushed entry that admits this incarnation.
