@@ -26,5 +26,5 @@ so a process that was once written off is never doubted for this. Both leave onl
 - The first draft sent the candidacy with the next regular probe, up to 50 ms after the flush. It now goes as soon as the vote is flushed.
 - The planted bug `TwinRecovers` was no longer caught, since its test had an empty disk that now held the election up anyway. That test gives the word first.
 
-## Since then
+## What is left
 An empty voter in the very directory that the log names [no longer holds the election up](bug-old-disk-counts-as-empty.md).
