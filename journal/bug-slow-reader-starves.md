@@ -7,13 +7,13 @@
 **Cause.** A read-only retry read exactly as the try before it had.
 
 **Fix.** After such a loss, a retry begins by fetching all that earlier tries wanted, up to 64 MiB. So each try gets at least one read farther, and holds nobody up.
-A snapshot expires as before.
+That covers all of the read that failed. At first it covered only its failing 4 MiB (`wide-slow-reader-starves`, found by a model testing the clients). A snapshot expires as before.
 
 A body that wants other pages at each try gains nothing by that (`roaming-reader-starves`). So after three such losses the section reads as a writing one does, with claims, though it still cannot write.
 At first every loss counted. But faults cost readers their versions too, and in a recorded run with readers of 28 s, writers then waited for 28 s. Now a loss counts only if the program saw no election and no move during that try.
 
-**What is left.** A read-only key may not hold writers up, so its roaming reader can still lose for ever. With bounded memory, no versions and no claims, nothing can keep the state that it needs.
+**What is left.** A read-only key may not hold writers up, so its reader can still lose for ever if it roams or needs over 64 MiB. With bounded memory, no versions and no claims, nothing can keep the state that it needs.
 
-**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`, `with_a_key_that_may_write_that_one_ends_and_still_cannot_write`; and `so_does_one_that_reads_elsewhere_each_time`, which is expected to fail.
+**Tests.** `a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key`, `so_does_one_whose_late_read_is_long`, `with_a_key_that_may_write_that_one_ends_and_still_cannot_write`; and `so_does_one_that_reads_elsewhere_each_time`, which is expected to fail.
 
 **Cost.** A retry may fetch pages that it no longer needs. A reader that claims holds up the writers of its lines for as long as its body takes.

@@ -148,7 +148,7 @@ impl AsyncSection {
 
     /// Whether it reads one snapshot, and may not write.
     pub fn is_read_only(&self) -> bool {
-        self.attempt.mode() == Mode::ReadOnly
+        self.attempt.is_read_only()
     }
 
     /// Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`. The name lasts through retries, and is cut

@@ -53,7 +53,6 @@ fn random_accesses_match_local_memory() {
 #[test]
 fn sixteen_mebibytes_commit_in_one_write_or_in_many() {
     let (_cluster, space) = start();
-    space.set_timeout(std::time::Duration::from_secs(60));
     let mut data = vec![0; 16 << 20];
     let mut seen = data.clone();
     for piece in [data.len(), 8] {
@@ -71,7 +70,6 @@ fn sixteen_mebibytes_commit_in_one_write_or_in_many() {
 #[test]
 fn sixteen_mebibytes_commit_as_one_field_of_each_record() {
     let (_cluster, space) = start();
-    space.set_timeout(std::time::Duration::from_secs(60));
     // Each overwrites the last, and must leave the bytes between its fields as they were.
     let mut model = vec![0; 48 << 20];
     for (field, stride) in [(4, 8), (1, 3)] {

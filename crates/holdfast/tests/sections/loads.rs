@@ -179,3 +179,18 @@ fn many_inserts_share_their_round_trips() {
     };
     assert_eq!(space.run(by_name), Ok((Some(3), Some(2))));
 }
+
+#[test]
+fn many_small_loads_at_once_keep_the_bound() {
+    let (_cluster, space) = start();
+    space.set_timeout(std::time::Duration::from_secs(120));
+    let began = std::time::Instant::now();
+    thread::scope(|scope| {
+        for _ in 0..64 {
+            scope.spawn(|| space.load(|section| section.alloc(100, Addr::NULL)).unwrap());
+        }
+    });
+    holdfast_known::known_race("loads-take-turns", "the loads took", || {
+        assert!(began.elapsed().as_secs() < 2, "the loads took {:?}", began.elapsed())
+    });
+}

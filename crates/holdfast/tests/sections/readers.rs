@@ -36,7 +36,9 @@ fn attach_read_only(cluster: &Cluster) -> Space {
         "reader.toml",
     ]);
     assert!(grant.output().unwrap().status.success());
-    Space::attach(cluster.folder().join("reader.toml")).unwrap()
+    let space = Space::attach(cluster.folder().join("reader.toml")).unwrap();
+    space.set_timeout(Duration::from_secs(60));
+    space
 }
 
 #[test]
@@ -50,6 +52,19 @@ fn a_reader_that_always_outlasts_its_versions_ends_even_with_a_read_only_key() {
         Ok::<_, Error>(first == get(section, at(MIB))?)
     };
     assert_eq!(attach_read_only(&cluster).run_read_only(body), Ok(true));
+}
+
+#[test]
+fn so_does_one_whose_late_read_is_long() {
+    let (cluster, writer) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| {
+        assert!(section.tries() < 6, "it keeps losing");
+        get(section, at(TABLE_MIBS * MIB))?;
+        rewrite(&writer, 1 + section.tries() as u8);
+        thread::sleep(Duration::from_millis(300));
+        section.read(at(0), &mut vec![0; (TABLE_MIBS * MIB) as usize])
+    };
+    assert_eq!(attach_read_only(&cluster).run_read_only(body), Ok(()));
 }
 
 #[test]
@@ -70,6 +85,7 @@ fn with_a_key_that_may_write_that_one_ends_and_still_cannot_write() {
 
 fn roam(section: &mut Section, writer: &Space) -> Result<i64> {
     assert!(section.tries() < 5, "it keeps losing");
+    assert!(section.is_read_only());
     get(section, at(TABLE_MIBS * MIB))?;
     rewrite(writer, 1 + section.tries() as u8);
     thread::sleep(Duration::from_millis(300));

@@ -130,6 +130,7 @@ impl<P: Port> Try<P> {
         self.begin_call()?;
         self.note_leaps();
         let cacheable = self.is_worth_caching(into.len());
+        let whole = [(offset, into.len())];
         for (offset, into) in
             (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
         {
@@ -146,7 +147,7 @@ impl<P: Port> Try<P> {
                     }
                     true => Box::pin(self.move_up()).await,
                 };
-                step.map_err(|failure| self.fail(failure))?;
+                step.map_err(|failure| self.fail_to_read(&whole, failure))?;
             }
         }
         Ok(())
@@ -157,7 +158,7 @@ impl<P: Port> Try<P> {
         self.begin_call()?;
         // A section that knows at its start what it will read waits once, with or without a cache.
         let cacheable = self.mode() == Mode::ReadOnly || self.this.lines.steps > 0;
-        self.fetch_ranges(ranges, cacheable).await.map_err(|failure| self.fail(failure))
+        self.fetch_ranges(ranges, cacheable).await.map_err(|failure| self.fail_to_read(ranges, failure))
     }
 
     pub(super) async fn fetch_ranges(
@@ -343,9 +344,6 @@ impl<P: Port> Try<P> {
             }
             let questions = self.reads_of(&extents, |_| When::Snapshot(stamp), questions);
             let result = self.fetch_and_keep(questions, &extents).await;
-            if result.is_err() && self.this.lacks_versions {
-                self.history.lost_snapshots.want(wanted.iter().map(|&extent| extent.into()));
-            }
             if result.is_ok() || !std::mem::take(&mut self.this.misrouted) || !self.await_new_map().await? {
                 return result;
             }

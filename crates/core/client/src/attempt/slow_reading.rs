@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
 
 use super::{Mode, Try};
-use crate::port::Port;
+use crate::port::{Failure, Port};
 
 const MAX_WANTED_PAGES: usize = 16 << 10;
 const LOSSES_BEFORE_CLAIMS: u32 = 3;
@@ -45,6 +45,16 @@ impl<P: Port> Try<P> {
     /// Takes over why a try that was reading for this one has failed.
     pub fn share_loss_of(&mut self, helper: &Try<P>) {
         self.this.lacks_versions |= helper.this.lacks_versions;
+    }
+
+    /// Fails the try. If that is for want of versions, the next fetches all of these ranges first.
+    #[cold]
+    pub(super) fn fail_to_read(&mut self, ranges: &[(u64, usize)], failure: Failure) -> Failure {
+        if self.this.lacks_versions && self.mode() == Mode::ReadOnly {
+            let extents = ranges.iter().flat_map(|&(offset, len)| Extent::split(offset, len as u64));
+            self.history.lost_snapshots.want(extents.take(MAX_WANTED_PAGES).map(Lines::from));
+        }
+        self.fail(failure)
     }
 
     /// Call when the history has learnt from the try that failed.
