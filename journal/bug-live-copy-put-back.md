@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 |---|---|---|
 | A copy of a running `--dir` was put back into that folder, and the next run showed parts of sections. `up` did the same. | A folder was known by the inode and birth of its top alone. | A [seal](../crates/cli/src/seal.rs): a file that states its own inode and birth, and is made anew each second and at the stop. |
-| The folder of a running `up` was renamed. A whole copy was then refused, and a live one under the old name was served. | The stop was noted at the old path. | `up` follows the rename as `run` does, and starts its nodes again under the new name. |
+| The folder of a running `up` was renamed. A whole copy was then refused, and a live one under the old name was served. | The stop was noted at the old path. | `up` follows the rename, and starts its nodes again under the new name. |
 | Two runs shared an input file, and one restarted its copy 0. The next run read a line again. | The successor gets the file opened anew, and the run's own offset stayed where the first copy died. | That offset is moved when the copy ends. |
 | A run that was stopped during its start exited with 1. | The stop was reported as a failed start. | It exits with 75 or 76, unless the last run's space is still unsaved. |
 

@@ -23,6 +23,12 @@ pub fn obey_as_first_process() -> io::Result<()> {
     Ok(())
 }
 
+/// A parent may have left SIGCHLD ignored, and then no child's exit could be learnt.
+pub fn keep_exits_of_children() {
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 /// From now on the signals only set the flag, and the command must stop by itself. Under `nohup`, a hang-up stays ignored.
 pub fn stop_flag(signals: &[c_int]) -> io::Result<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));

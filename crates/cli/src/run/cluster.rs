@@ -134,15 +134,14 @@ impl<'a> Cluster<'a> {
         let log = File::options().create(true).append(true).open(&path);
         let log = log.with_context(|| format!("cannot write {}", path.display()))?;
         let data = self.location.data(&self.dir);
-        let (mut command, folder) = match self.location.disks {
-            // By this path, they find their files after a rename too.
-            Some(_) => (
-                self.marks.claim(self.site, machine, &data, &self.folder(), own_path()?),
-                "/proc/self/cwd".into(),
-            ),
-            None => (self.site.command(machine, &nodes_kind(machine), own_path()?), self.folder()),
+        // By this path, they find their files after a rename too. A restart of all would wait for any machine that is lost.
+        let folder = Path::new("/proc/self/cwd");
+        let (mut command, data) = match self.location.disks {
+            Some(_) => (self.marks.claim(self.site, machine, &data, "sh"), data.as_path()),
+            None => (self.site.command(machine, &nodes_kind(machine), "sh"), folder),
         };
-        command.arg("node").arg("--cluster").arg(folder.join(keys::NODES_FILE)).arg("--dir").arg(&data);
+        command.args(["-ec", r#"cd "$1"; shift; exec "$@""#, "holdfast"]).arg(self.folder()).arg(own_path()?);
+        command.arg("node").arg("--cluster").arg(folder.join(keys::NODES_FILE)).arg("--dir").arg(data);
         command.arg("--keep-running").arg("--floors").arg(folder.join(FLOORS_FILE));
         command.args(self.site.job.as_ref().map(|_| "--ignore-term"));
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
@@ -196,13 +195,6 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    /// Nodes know their directories by path, so those in the folder are started again under its new name.
-    fn follow_rename(&mut self) {
-        if self.dir_handle.follow(&mut self.dir) && self.location.disks.is_none() {
-            self.stop_nodes();
-        }
-    }
-
     fn stop_nodes(&mut self) {
         let tasks = Vec::from_iter(self.machines.values_mut().filter_map(|it| it.nodes.take()));
         tasks.iter().for_each(|task| task.signal(Signal::TERM));
@@ -242,7 +234,7 @@ impl<'a> Cluster<'a> {
 
     /// Starts again the nodes that have ended, on the machines that the site still has. Also follows a rename and a rotation.
     pub fn tend(&mut self) {
-        self.follow_rename();
+        self.dir_handle.follow(&mut self.dir);
         if let Some(seal) = &mut self.seal {
             seal.tend();
         }

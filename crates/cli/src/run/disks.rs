@@ -10,7 +10,7 @@ use std::process::Command;
 use super::site::{Site, nodes_kind};
 
 /// Machines may share the folder, and then any of them renames the file.
-const CLAIM: &str = r#"data=$1 own=$2 known=$3 folder=$4; shift 4
+const CLAIM: &str = r#"data=$1 own=$2 known=$3; shift 3
 make_above() { [ -e "$1" ] || { make_above "$(dirname "$1")"; mkdir -p "$1"; sync "$1/.."; }; }
 make_above "$(dirname "$data")"
 mkdir -p -m 700 "$data"
@@ -23,7 +23,6 @@ for last in "$data"/run-*; do
 done
 touch "$data/run-$own"
 sync "$data" "$data/.."
-cd "$folder"
 exec "$@""#;
 
 const DELETE: &str = r#"data=$1; shift; for mark; do [ ! -e "$data/run-$mark" ] || rm -rf "$data"; done"#;
@@ -44,22 +43,14 @@ impl Marks {
         Marks { known: [earlier, std::slice::from_ref(&own)].concat(), own, last: last.into() }
     }
 
-    /// Runs `program` in `folder` on `machine` once `data` has this run's mark, or fails if it has a stranger's.
-    pub fn claim(
-        &self,
-        site: &Site,
-        machine: &str,
-        data: &Path,
-        folder: &Path,
-        program: impl AsRef<OsStr>,
-    ) -> Command {
+    /// Runs `program` on `machine` once `data` has this run's mark, or fails if it has a stranger's.
+    pub fn claim(&self, site: &Site, machine: &str, data: &Path, program: impl AsRef<OsStr>) -> Command {
         let mut command = site.command(machine, &nodes_kind(machine), "sh");
         command
             .args(["-ec", CLAIM, "holdfast"])
             .arg(data)
             .arg(&self.own)
             .arg(self.known.join(" "))
-            .arg(folder)
             .arg(program);
         command
     }

@@ -39,6 +39,13 @@ fn under_nohup_a_hang_up_stops_neither_the_run_nor_its_program() {
 }
 
 #[test]
+fn a_run_ends_although_its_parent_has_left_sigchld_ignored() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = in_shell(folder.path(), "timeout -s KILL 90 env --ignore-signal=CHLD RUN", "exit 7");
+    assert_eq!(output.status.code(), Some(7));
+}
+
+#[test]
 fn a_long_pipe_is_passed_on_whole_and_never_in_part_to_a_restarted_copy() {
     let folder = tempfile::tempdir().unwrap();
     let line = "head -c 100000000 /dev/zero | BYTES=90000000 RUN";

@@ -98,12 +98,25 @@ fn an_unsaved_folder_goes_on_after_its_files_were_touched_and_linked_to() {
 }
 
 #[test]
-fn a_node_with_a_disk_elsewhere_is_started_again_after_a_rename() {
-    let (folder, mut run) = start_counting("--disks disks");
+fn a_rename_stops_no_node_and_one_that_dies_later_is_started_again() {
+    for options in ["--disks disks", ""] {
+        let (folder, mut run) = start_counting(options);
+        let before = nodes_of(&run);
+        shell(folder.path(), "mv state renamed");
+        kill_process(before[0], Signal::KILL).unwrap();
+        eventually("it has gone", || !nodes_of(&run).contains(&before[0]));
+        succeeds(folder.path(), "status --cluster renamed/cluster.toml --wait 60");
+        assert!(before[1..].iter().all(|node| nodes_of(&run).contains(node)));
+        assert!(run.0.wait().unwrap().success());
+        assert!(!folder.path().join("state").exists());
+    }
+}
+
+#[test]
+fn a_running_copy_can_attach_after_a_rename() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_run, file) = start(folder.path(), "");
     shell(folder.path(), "mv state renamed");
-    let victim = nodes_of(&run)[0];
-    kill_process(victim, Signal::KILL).unwrap();
-    eventually("it has gone", || !nodes_of(&run).contains(&victim));
-    succeeds(folder.path(), "status --cluster renamed/cluster.toml --wait 60");
-    assert!(run.0.wait().unwrap().success());
+    let attached = Space::attach(file);
+    holdfast_known::known_issue("rename-hides-key", "cannot read the cluster file", || _ = attached.unwrap());
 }
