@@ -2,6 +2,7 @@
 
 use holdfast_sim::world::Death;
 use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
@@ -57,4 +58,19 @@ fn many_nodes_that_wait_for_the_root_ask_ever_more_seldom() {
     assert!(messages < 4 * 48, "{messages} messages in 4 s");
     world.start(1);
     assert!(world.run_until(5 * SECOND, World::is_whole), "{}", world.describe());
+}
+
+#[test]
+fn no_turn_to_restart_is_taken_back_because_its_hand_over_is_slow() {
+    let (mut world, ..) = stage_with(Setup::new(3, 3, 3));
+    world.run_for(3 * SECOND);
+    world.nodes().for_each(|node| world.drive(node).latency = 400 * MILLI);
+    let view = world.view().unwrap().clone();
+    world.order_restart(&view);
+    for node in world.nodes() {
+        let duty = |world: &World| world.view().map(|view| view.duty(node));
+        assert!(world.run_until(60 * SECOND, |world| duty(world) == Some(Duty::Resting)));
+        assert!(world.run_until(60 * SECOND, |world| duty(world).is_some_and(|it| it != Duty::Resting)));
+        assert_ne!(duty(&world), Some(Duty::DueToRestart));
+    }
 }

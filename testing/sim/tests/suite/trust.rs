@@ -194,6 +194,20 @@ fn an_empty_directory_confirms_nothing_until_the_others_have_committed_its_admis
 }
 
 #[test]
+fn a_start_without_the_volume_beside_a_dead_machine_costs_no_trust() {
+    let (mut world, _) = stage_trusting(5);
+    let [_, bare, dead] = members_of_x(&world);
+    [bare, dead].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    let volume = world.drive(bare).disk.copy();
+    put_disk(&mut world, bare, MemoryDisk::new(1));
+    world.start(bare);
+    world.run_for(3 * SECOND);
+    put_disk(&mut world, bare, volume);
+    world.start(bare);
+    assert_serves(&mut world, 1);
+}
+
+#[test]
 fn the_setting_is_given_and_withdrawn_on_a_running_cluster() {
     let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
     write(&mut world, a, X, 1);

@@ -72,12 +72,13 @@ struct LastPass {
 
 /// How many members must agree on a page before a leaver goes. Three include two that are not the leaver's heir, and one wrong
 /// replica cannot be both. A pair has no two such without its leavers, so there all must agree.
-fn witnesses_needed<S>(core: &Core, cx: &Host<S>) -> usize {
+fn witnesses_needed<S>(core: &Core, answered: &[NodeId], cx: &Host<S>) -> usize {
     // It would never reach the entry that is compared.
     let is_full_leaver = |node| {
         core.members().learners.contains(&node)
             && !cx.wanted(core.group).contains(&node)
-            && core.peers.get(node).is_some_and(|it| it.is_out_of_log())
+            && core.peers.get(node).is_some_and(|it| it.disk_low)
+            && !answered.contains(&node)
     };
     let members =
         core.members().all().filter(|&node| !cx.view.is_given_up(node) && !is_full_leaver(node)).count();
@@ -185,7 +186,7 @@ impl Comparison {
             sample,
             digests: BTreeMap::new(),
             has_diverged: false,
-            needed: witnesses_needed(core, cx),
+            needed: witnesses_needed(core, &expected, cx),
             expected,
             is_for_export: self.page_that_export_awaits().is_some(),
         });

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_wire::disk::Members;
+use holdfast_wire::identity::Admission;
 use holdfast_wire::ids::{NodeId, Position, Term};
 use holdfast_wire::room::RoomNote;
 use holdfast_wire::status::{ReplicaStatus, Setback, Standing};
@@ -70,23 +71,20 @@ impl<M: StateMachine> Replica<M> {
 
     /// Whether its group is serving, and counts on it while another member catches up.
     pub fn covers_for_a_newcomer(&self, cx: &Host<M::Shared>) -> bool {
-        // One that is dead, or has no room, would be waited for in vain.
-        let is_catching_up = |node| {
+        let is_catching_up = |&Admission { node, incarnation, at }: &Admission| {
+            let has_restarted =
+                cx.view.processes.get(&node).is_some_and(|it| it.process != incarnation.process);
             let peer = self.core.peers.get(node);
             let heard_at = cx.estimates.heard_at(node).max(peer.map(|it| it.heard_at));
             node != cx.me()
-                && !self.core.counts(node)
+                && (has_restarted || at.index > self.all_hold && !self.core.counts(node))
+                // One that is dead, or has no room, would be waited for in vain.
                 && heard_at.is_some_and(|at| cx.clock.now < at + cx.timers.give_up)
                 && peer.is_none_or(|it| it.room != RoomNote::Unhoused)
         };
         self.is_confirmed()
             && self.election.has_live_leader(&self.core, cx)
-            && self
-                .core
-                .latest_members()
-                .admitted
-                .iter()
-                .any(|it| it.at.index > self.all_hold && is_catching_up(it.node))
+            && self.core.latest_members().admitted.iter().any(is_catching_up)
     }
 
     /// The flushed entry that admits this incarnation.

@@ -1,5 +1,7 @@
 //! Whether the node's directory is the one that it last served each group from. The driver keeps that in the markers.
 
+use std::time::Duration;
+
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::levels::Level;
 use holdfast_wire::status::Setback;
@@ -40,6 +42,11 @@ impl Node {
     /// Whether a group would lose its quorum if this node went to another directory now, since a peer has only just done so.
     pub fn covers_for_a_newcomer(&self) -> bool {
         self.replicas.values().any(|replica| replica.covers_for_a_newcomer(&self.cx))
+    }
+
+    /// For how much longer it then keeps its directory. That outlasts an election, and differs between neighbours.
+    pub fn mount_delay(&self) -> Duration {
+        self.cx.timers.stall * (1 + self.cx.me() % 5)
     }
 
     /// The newest view that this node or any of its logs knows of.

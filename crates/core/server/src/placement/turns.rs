@@ -9,7 +9,7 @@ use holdfast_wire::ids::NodeId;
 use holdfast_wire::view::Change;
 use holdfast_wire::view::orders::{Duty, Step};
 
-use super::{Group, Plan, Presence};
+use super::{Fitness, Group, NodeFacts, Plan, Presence};
 
 /// The others must carry the load of those that restart.
 const NODES_PER_RESTARTING_NODE: usize = 8;
@@ -59,9 +59,10 @@ impl<'a> Plan<'a> {
 
     fn go_on_with_turn(&self, resting: &[NodeId]) -> Option<Vec<Step>> {
         let can_spare = |group: &Group| group.facts.behind.iter().all(|node| resting.contains(node));
-        // A hand-over makes others look behind for a moment, so only what lasts takes a turn away.
-        let needed = self
+        let mut needed = self
             .hosts_of_unfit(|group| group.place.is_moving() || group.facts.is_steady && !can_spare(group));
+        // On slow disks the hand-over itself leaves a group without a leader, and its members behind, for seconds.
+        needed.retain(|&node| resting.contains(&node) && self.has_trouble_beside(node));
         // Replicas may have moved since the wave was picked.
         let wave = self.wave(resting.iter().copied().filter(|node| !needed.contains(node)));
         if wave.len() < resting.len() {
@@ -75,6 +76,17 @@ impl<'a> Plan<'a> {
         let restarting = Duty::Restarting { since: self.view.version + 1 };
         let are_free = wave.iter().all(|node| !waiting.contains(node));
         are_free.then(|| wave.iter().map(|&node| Step::Assign(node, restarting)).collect())
+    }
+
+    /// Whether a group of this node is moving, or has another member that is more than slow.
+    fn has_trouble_beside(&self, node: NodeId) -> bool {
+        let has_failed = |other| {
+            let NodeFacts { presence, fitness, has_room, .. } = self.node(other);
+            other != node && (presence < Presence::Steady || fitness == Fitness::LongUnfit || !has_room)
+        };
+        let is_stalled = |id| self.groups.iter().any(|it| it.id == id && !it.facts.stalled.is_empty());
+        let mut own = self.view.groups().filter(|(_, place)| place.hosts().any(|host| host == node));
+        own.any(|(id, place)| place.is_moving() || place.hosts().any(has_failed) || is_stalled(id))
     }
 
     /// The first of these nodes, and those that may be away with it. They share no group, and are in one cell, so that
