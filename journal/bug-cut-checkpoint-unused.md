@@ -7,6 +7,7 @@
 **Cause.** The aids that salvage a damaged chunk are at the checkpoint's end, and [without them none of it is used](../crates/core/replication/repair.md#limits).
 By the same list of limits, a page also counts as lost if an entry that it needs is in no log any more. That form is not staged.
 
-**Why it is open.** No fix was tried. It takes damage on every disk of a group.
+**Why it is open.** It takes damage on every disk of a group. Moving the aids would not be enough: the prepared tries are in the last chunk, and a page is right only with the writes of those that commit later.
+A peer could supply them only from a state as of this very checkpoint's entry. And since a checkpoint leaves out pages of zeros, a draft would need ranges of unknown pages, where it now has a list. Neither was built.
 
 **Test.** `disks::a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served`. It is expected to fail.

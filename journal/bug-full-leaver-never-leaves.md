@@ -6,7 +6,7 @@
 
 **Cause.** All members of a pair are [compared](../crates/core/replication/repair.md#leavers) before a leaver goes. A full disk gets no more entries, so it never reached the one that was compared.
 
-**Fix.** Such a leaver is not waited for.
+**Fix.** A leaver with a full disk is not waited for once it has missed a sample. Asking for a closed log instead passed in the simulator, and not on real processes.
 
 **Cost.** It goes uncompared. If its partner had computed wrongly, and no comparison had come to that page yet, the right bytes go with it.
 

@@ -169,7 +169,7 @@ impl Comparison {
             return;
         }
         self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
-        let expected = match self.round.take() {
+        let expected: Vec<NodeId> = match self.round.take() {
             Some(round) => {
                 self.note_agreement(core, &round);
                 round.digests.into_keys().collect()
