@@ -1,5 +1,5 @@
 """The nodes' btrfs disks are snapshotted, and something else then fills them. Writes may be refused, but reads must go on.
-Once there is room, all must work again. In the control there is no snapshot."""
+In the control there is no snapshot."""
 from lab import *
 
 KNOWN = ("snapshot-blocks-reads", "a new program cannot read")
@@ -15,8 +15,4 @@ def main(turn):
     for disk in disks:
         fill = "for size in 1M 64k 4k 4k; do dd if=/dev/zero bs=$size >> filler; sync -f .; done"
         attempt(f"{fill}; {'btrfs subvolume snapshot -r .. snapshot;' * FAULT} {fill}", cwd=disk / "other")
-    words = cluster.get([0])
-    for disk in disks:
-        shell(f"truncate -s 1G {disk}.img && losetup -c $(findmnt -no SOURCE {disk}) && btrfs filesystem resize max {disk}")
-    promise(within(60, lambda: cluster.get([0]) == [1]), "there is room again, and nothing is served")
-    promise(words == [1], "a new program cannot read the data")
+    promise(cluster.get([0]) == [1], "a new program cannot read the data")

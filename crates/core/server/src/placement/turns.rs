@@ -82,7 +82,7 @@ impl<'a> Plan<'a> {
     fn has_trouble_beside(&self, node: NodeId) -> bool {
         let has_failed = |other| {
             let NodeFacts { presence, fitness, has_room, .. } = self.node(other);
-            other != node && (presence < Presence::Steady || fitness == Fitness::LongUnfit || !has_room)
+            other != node && (presence < Presence::Up || fitness == Fitness::LongUnfit || !has_room)
         };
         let is_stalled = |id| self.groups.iter().any(|it| it.id == id && !it.facts.stalled.is_empty());
         let mut own = self.view.groups().filter(|(_, place)| place.hosts().any(|host| host == node));
