@@ -13,8 +13,9 @@
 
 The device's number would have been simpler, but it can change at a reboot, and a clone often gets its original's. A new tenure at each start would refuse snapshots that were all put back on purpose.
 A name that changes for another reason makes the directory pass for a copy, which costs one write of the marker.
+A model that read the fix found that an original then passed for a copy too (`renamed-volume-returns`). So the name has bits of its own, and a directory that was left is known without them.
 
-**Cost.** A copy does not take over while no marker can be written, and `status` says so.
+**Cost.** A copy does not take over while no marker can be written, and `status` says so. An image that is restored to a new volume a second time looks like a renamed original, and counts as empty.
 
 **What is left** is in [the review of the limits](limits-reviewed.md). Only images on loop devices were run. The other kinds of name are those of Linux's sysfs.
 

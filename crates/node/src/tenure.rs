@@ -3,6 +3,7 @@
 //! A directory takes a group over once its replica has caught up. The markers record that first, and then the directory itself. So
 //! the markers know of every takeover, and a directory knows only of its own.
 
+use holdfast_storage::DirHandle;
 use holdfast_wire::GroupId;
 use holdfast_wire::tenure::{ByGroup, Tenancy};
 use serde::{Deserialize, Serialize};
@@ -31,9 +32,12 @@ impl Tenant {
     /// `own` is this directory's record, and `marked` that of the markers.
     pub fn tenancy(self, own: Option<Tenure>, marked: Option<Tenure>) -> Tenancy {
         let was_here = own.is_some_and(|own| own.tenant == self);
+        // A volume may be renamed when it is put aside.
+        let may_be_original =
+            own.is_some_and(|own| (own.tenant.inode ^ self.inode) & !DirHandle::VOLUME_BITS == 0);
         match marked.filter(|_| marked > own) {
             None if was_here => Tenancy::Current,
-            Some(Tenure { tenant, .. }) if tenant.id != self.id || was_here && tenant != self => {
+            Some(Tenure { tenant, .. }) if tenant.id != self.id || may_be_original && tenant != self => {
                 Tenancy::Former
             }
             _ => Tenancy::Unmarked,
@@ -83,7 +87,8 @@ mod tests {
     #[test]
     fn only_a_later_takeover_makes_a_directory_former() {
         let [first, copy, backup, other] =
-            [(1, 1), (1, 2), (1, 3), (2, 4)].map(|(id, inode)| Tenant { id, inode });
+            [(1, 1), (1, 2), (1, 3), (2, 4)].map(|(id, inode)| Tenant { id, inode: inode << 32 });
+        let [clone, renamed] = [1, 2].map(|volume| Tenant { inode: first.inode ^ volume, ..first });
         let at = |serial, tenant| Some(Tenure { view_version: 0, serial, tenant });
         for (what, tenant, own, marked, tenancy) in [
             ("a plain restart", first, at(1, first), at(1, first), Current),
@@ -95,6 +100,10 @@ mod tests {
             ("one that an earlier release left", first, None, at(1, other), Former),
             ("a move by copying", copy, at(1, first), at(1, first), Unmarked),
             ("its original", first, at(1, first), at(2, copy), Former),
+            ("that on a renamed volume", renamed, at(1, first), at(2, copy), Former),
+            ("a clone", clone, at(1, first), at(1, first), Unmarked),
+            ("the clone's original", first, at(1, first), at(2, clone), Former),
+            ("that on a renamed volume", renamed, at(1, first), at(2, clone), Former),
             ("a move back", first, at(2, copy), at(2, copy), Unmarked),
             ("a backup that is put back again", backup, at(1, first), at(2, copy), Unmarked),
         ] {

@@ -18,6 +18,9 @@ use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, openat, renameat, unlinkat};
 pub struct DirHandle(File);
 
 impl DirHandle {
+    /// The part of [`DirHandle::inode`] that changes with the volume's name.
+    pub const VOLUME_BITS: u64 = (1 << 24) - 1;
+
     /// Opens the directory that the path names now.
     pub fn open(path: &Path) -> io::Result<DirHandle> {
         DirHandle::open_in(CWD, path)
@@ -37,9 +40,8 @@ impl DirHandle {
     pub fn inode(&self) -> io::Result<u64> {
         let metadata = self.0.metadata()?;
         let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        Ok(metadata.ino().rotate_left(32)
-            ^ born.unwrap_or_default().as_nanos() as u64
-            ^ crate::volume::fingerprint(&self.0))
+        let volume = crate::volume::fingerprint(&self.0) & DirHandle::VOLUME_BITS;
+        Ok(metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64 ^ volume)
     }
 
     /// The names of all that it holds, in no order.

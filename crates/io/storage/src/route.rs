@@ -30,8 +30,10 @@ fn location(directory: &DirHandle) -> Option<PathBuf> {
 
 /// The same path, but from the top if it is relative and a mount hides the working directory.
 pub fn above_mounts(path: PathBuf) -> PathBuf {
-    let is_hidden =
-        |top: &PathBuf| stat(top).is_ok_and(|top| stat(".").is_ok_and(|own| inode(own) != inode(top)));
+    let is_hidden = |top: &PathBuf| match stat(top) {
+        Ok(top) => stat(".").is_ok_and(|own| inode(own) != inode(top)),
+        Err(error) => error == Errno::NOENT,
+    };
     match std::env::current_dir().ok().filter(is_hidden) {
         Some(top) => top.join(path),
         None => path,
