@@ -14,4 +14,6 @@ It still does not count as whole, so the whole disks must overlap every quorum. 
 **Cost.** We had kept the wait, because of a *second* old disk: the leader and the newcomer alone confirm a write, both go back, and the third was behind. That run now loses the write, where it used to wait for a word that lost it.
 It is [every-copy-is-old](bug-every-copy-is-old.md), and an image from a second after the move always did the same.
 
+**What still waits.** An image that is put back by copying files is another directory to the marker. Letting that go on too lost a write beside a copy that was cut short, whose original was whole. A model that read the fix found that (`old-and-unfinished-copy`).
+
 **Test.** `old_images` in the simulator's suite.

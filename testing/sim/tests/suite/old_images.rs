@@ -3,7 +3,8 @@
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::{NodeId, Peer};
+use holdfast_wire::tenure::Tenancy;
+use holdfast_wire::{GroupId, NodeId, Peer};
 
 use crate::absentees::{assert_serves, put_disk, restart};
 use crate::stage::*;
@@ -42,4 +43,16 @@ fn but_not_beside_another_directory() {
     world.run_for(5 * SECOND);
     give_the_word(&mut world, &[newcomer]);
     assert_serves(&mut world, 2);
+}
+
+/// The copy may be unfinished, and its original whole.
+#[test]
+fn nor_beside_a_copy() {
+    let (mut world, newcomer, image) = stage_with_newcomer();
+    world.kill(Peer::Node(0), Death::Killed);
+    put_disk(&mut world, newcomer, image);
+    start_all(&mut world, [0, newcomer]);
+    world.tell_tenancy(newcomer, GroupId::Home(0), Tenancy::Unmarked);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.awaited(), [newcomer]);
 }
