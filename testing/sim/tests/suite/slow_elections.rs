@@ -74,3 +74,13 @@ fn no_turn_to_restart_is_taken_back_because_its_hand_over_is_slow() {
         assert_ne!(duty(&world), Some(Duty::DueToRestart));
     }
 }
+
+#[test]
+fn an_ordinary_election_ends_on_slow_disks() {
+    for latency_ms in [800, 1_400] {
+        let (mut world, ..) = stage_with(Setup::new(3, 2, 3));
+        world.nodes().for_each(|node| world.drive(node).latency = latency_ms * MILLI);
+        world.kill(Peer::Node(0), Death::Killed);
+        assert!(world.run_until(60 * SECOND, has_a_root), "{latency_ms} ms\n{}", world.describe());
+    }
+}
