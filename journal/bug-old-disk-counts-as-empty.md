@@ -1,19 +1,17 @@
-# A group waited for a disk that was already there
+# old-disk-counts-as-empty: a home waits beside an image from before its replica (open)
 
-`old-disk-counts-as-empty`, `old-image-counts-as-empty` and [half-refilled-pair-waits](bug-half-refilled-pair-waits.md).
-
-**How it showed.** A home's replica moved to a node. That node came back from an image made before the move, while another member restarted. The home waited for `holdfast give-up`, although one old disk is what a group must bear. Nothing was lost. Three checks in a row ended so.
+**How it showed.** A home's replica moved to a node. That node came back from an image made before the move, while all nodes restarted. The home waited for `holdfast give-up`, which `status` named. Nothing was lost.
 
 **Found by.** A model that tested the core, on real processes.
 
-**Cause.** For that home the old disk is an empty one. An empty voter holds a recovery election up, since its volume [may only be late](bug-old-and-empty.md).
+**Cause.** For that home the old disk is an empty one, and an empty voter is no evidence. The wait is right, but the documents spoke only of empty disks.
 
-**Fix.** It does so only in another directory than the candidate's log or its own marker names, beside files that cannot be read, or in a salvage. In the named directory there is no other disk to wait for.
-It still does not count as whole, so the whole disks must overlap every quorum. That is the rule which the model checks in all its scopes with one bad disk, where no voter is doubted.
+**Test.** `old_images::a_home_goes_on_beside_an_image_from_before_its_replica`, which is expected to fail. It also shows that the word loses nothing there.
 
-**Cost.** We had kept the wait, because of a *second* old disk: the leader and the newcomer alone confirm a write, both go back, and the third was behind. That run now loses the write, where it used to wait for a word that lost it.
-It is [every-copy-is-old](bug-every-copy-is-old.md), and an image from a second after the move always did the same.
+**Is the wait needed if a third member kept running?** Two checks ended in it, the last with the recorder's storm 8840104. That run's logs are gone, so this is from its description.
+The leader and the newcomer may alone have confirmed a write. The newcomer has plainly forgotten it, the leader has restarted with a disk that may be old, and the third member cannot know what it has missed.
+That is [old-and-empty](bug-old-and-empty.md), which loses the write if the group goes on. In those runs the leader's disk was whole, so the word would have lost nothing, but no node could know that.
+A directory's id can show that the newcomer's disk went back, and is not merely unmounted. Going on for that reason would rest on there being no second old disk, and would turn a wait into a silent loss where there is one. So the wait stays.
 
-**What still waits.** An image that is put back by copying files is another directory to the marker. Letting that go on too lost a write beside a copy that was cut short, whose original was whole. A model that read the fix found that (`old-and-unfinished-copy`).
-
-**Test.** `old_images` in the simulator's suite.
+**What was tried.** That rule was built: an empty voter held nothing up in the directory that the log names. It ended this wait, and [that of a half-refilled pair](bug-half-refilled-pair-waits.md).
+A model that read it then lost a write on real processes, with one old disk and a copy that was cut short (`old-and-unfinished-copy`). Asking the marker too closed that form, but would not close the same within the node's own directory. So the rule was undone.

@@ -27,4 +27,5 @@ so a process that was once written off is never doubted for this. Both leave onl
 - The planted bug `TwinRecovers` was no longer caught, since its test had an empty disk that now held the election up anyway. That test gives the word first.
 
 ## What is left
-An empty voter in the very directory that the log names [no longer holds the election up](bug-old-disk-counts-as-empty.md).
+A damaged replica knows where its log ended only until it restarts. If it has given its files up by then, and has not caught up, it counts as empty. Its running partner used to vouch for it, and a pair now waits for the word.
+The simulator's operator gives no word after read errors, so a rare storm in a pair ends with no progress: one seed did, of a sample of 980. Logging that end would cure it, and needs a new kind of record.

@@ -6,7 +6,6 @@
 use holdfast_server::node::{Ending, Node};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::{History, Kinship};
-use holdfast_wire::tenure::{ByGroup, Tenancy};
 use holdfast_wire::{GroupId, NodeId, Peer};
 
 use super::{Chore, Death, Event, Input, Machine, World};
@@ -120,12 +119,6 @@ impl World {
         self.expected_ending = Some(Ending::RolledBack);
         self.machines[node as usize].node.as_mut().expect("it is up").handle_snapshot_resumed();
         self.wake(Peer::Node(node), self.now);
-    }
-
-    /// What the driver would find in the markers of a node that has just started.
-    pub fn tell_tenancy(&mut self, node: NodeId, group: GroupId, tenancy: Tenancy) {
-        let tenancies = ByGroup { rest: Tenancy::Current, listed: [(group, tenancy)].into() };
-        self.machines[node as usize].node.as_mut().expect("it is up").handle_tenancies(tenancies);
     }
 
     fn go_on_in_place_of(&mut self, node: NodeId, former_incarnation: u64) {
