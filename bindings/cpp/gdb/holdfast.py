@@ -326,22 +326,35 @@ class Printer:
         return self._shown
 
 
+class PrintOnce(gdb.Command):
+    """Used by `print`. It never fails, since gdb would then drop its output, where alone an xmethod says what it could not read."""
+
+    def __init__(self) -> None:
+        super().__init__("holdfast-print-once", gdb.COMMAND_OBSCURE)
+        self.failure = ""
+
+    def invoke(self, argument: str, from_tty: bool) -> None:
+        self.failure = ""
+        try:
+            # This is gdb's own `print` under its other name.
+            gdb.execute(f"call {argument}")
+        except gdb.error as error:
+            self.failure = str(error)
+
+
 class Print(gdb.Command):
     """Print the value of an expression, and fetch what it needs of the Holdfast space.
     Usage: print [[OPTION]... --] [/FMT] [EXP]"""
 
     def __init__(self, space: Space) -> None:
         super().__init__("print", gdb.COMMAND_DATA, gdb.COMPLETE_EXPRESSION)
-        self.space = space
+        self.space, self.once = space, PrintOnce()
 
     def invoke(self, argument: str, from_tty: bool) -> None:
         self.space.follow_thread()
         while True:
-            try:
-                # This is gdb's own `print` under its other name.
-                said, failure = gdb.execute(f"call {argument}", to_string=True), ""
-            except gdb.error as error:
-                said, failure = "", str(error)
+            said = gdb.execute(f"holdfast-print-once {argument}", to_string=True)
+            failure = self.once.failure
             if not self.space.fetch_missing(said + failure):
                 break
             if SIDE_EFFECT.search(argument):

@@ -12,6 +12,7 @@ struct Shipment {
 constexpr long count = 1 << 22;
 long *numbers;
 holdfast::vector<holdfast::string> *towns;
+holdfast::vector<long> *roads;
 
 void look(Shipment *shipment) {}
 
@@ -23,6 +24,8 @@ int main(int, char **argv) {
     numbers[count - 1] = 99;
     numbers[1000000] = numbers[2000000] = numbers[3000000] = 40;
     towns = new (plain::shared) holdfast::vector<holdfast::string>{"Rye", "Troy"};
+    roads = static_cast<holdfast::vector<long> *>(plain::allocate(count * sizeof *roads));
+    new (&roads[2000000]) holdfast::vector<long>{6, 7};
     return new (plain::shared) Shipment{7, 1200, new (plain::shared) Shipment{8, 30, nullptr}};
   });
   // gdb: break look
@@ -33,6 +36,8 @@ int main(int, char **argv) {
   // gdb: print numbers[4194303] => = 99
   // gdb: p numbers[1000000] + numbers[2000000] + 1 => = 81
   // gdb: output numbers[3000000] + 1 => Cannot access memory
+  // gdb: python sys.path.append("/usr/share/gcc/python"); import libstdcxx.v6.xmethods as x; x.register_libstdcxx_xmethods(None)
+  // gdb: print roads[2000000][1] => = 7
   // gdb: print/x 255 => = 0xff
   look(shipment);
 
