@@ -12,7 +12,10 @@ A large block stepped past one district at a time, and there are 256 beneath the
 
 **Fix, as far as it goes.** Each step is four times as long as the last, and shorter again if there is no room beyond it. So five waits of 0.6 s get past the line.
 
-**Why the rest is open.** In a small space there is nothing beyond that line. Locks are by line, so each mark would need a line of its own, which changes how the books of every existing space are laid out. That was not tried.
+**Why the rest is open.** In a small space there is nothing beyond that line. Locks are by line, so each mark would need a line of its own, which changes how the books of every existing space are laid out.
+We tried the converse: a block uses marks above level 0 only where it fills their whole line. The open test then passes, but a terabyte moves 3.4 MB of books, where `a_terabyte_costs_kilobytes` allows 0.5.
+Worse, a free works out a block's marks from its extent alone. Under the new rule it would leave the marks of every huge block that is stored today, and take bytes off counts that never had them. So would release 0.2.0 with the new blocks.
+Each free and each load's arena would have to find out which rule its block has. That is a second form of the books for one rare pair of events, and was not built.
 Small blocks take no such steps. In a larger space they begin at its far end, and by reading they wait likewise if the huge block lies there.
 
 **Test.** In the heap's `doubt`, on plain memory: `a_large_block_gets_past_a_huge_one_in_doubt_in_a_few_waits`, and `its_growing_steps_do_not_miss_the_last_district`, which guards what the fix could have broken.

@@ -12,7 +12,7 @@
 If it finds no room it waits for the lost home, and never says that the space is full without it. The books are laid out as before. With one home of twelve lost, blocks of up to 704 KiB go on, [also past an allocation in doubt](bug-alloc-waits-behind-doubt.md).
 
 **Why the rest is open.** A longer block has a run at the lost home wherever it lies. That run's small blocks are recorded only there, so it cannot be shown to be free, nor be zeroed or used.
-A name could be kept at every home, but then setting one would need them all. A try of over an eighth of a home's share of the disk also [waits](../crates/core/replication/room.md#limits) while tries in doubt hold that share, since their room cannot be given twice.
+To skip that check could give the same bytes to two blocks, which is worse than to wait. A name could be kept at every home, but then setting one would need them all. A try of over an eighth of a home's share of the disk also [waits](../crates/core/replication/room.md#limits) while tries in doubt hold that share, since their room cannot be given twice.
 
 **Test.** `faults::blocks_of_a_few_runs_go_round_a_lost_home`, on real nodes, killed and hung. On plain memory, `so_do_large_blocks_that_fit_between_its_runs` and `a_space_whose_last_room_is_at_a_home_that_is_down_is_not_called_full`.
 The open part: `faults::a_large_block_is_allocated_while_a_home_is_lost`, whose block has runs at every home. It is expected to fail.

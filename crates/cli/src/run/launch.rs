@@ -18,6 +18,8 @@ pub const KIND: &str = "program";
 const LOOKS_WITHOUT_STEP: u32 = 4;
 /// Slurm may go on listing a step of a machine that has rebooted, or one whose own daemon was killed.
 const LOOKS_WITHOUT_BEAT: u32 = 24;
+/// For some seconds after its controller has restarted, Slurm refuses every step. Quick tries would use up the copy's restarts.
+const LOOKS_AFTER_REFUSAL: u32 = 3;
 
 pub struct Launch {
     pub task: Task,
@@ -25,6 +27,7 @@ pub struct Launch {
     key: String,
     /// What its [witness](super::witness) said last. Outside a job there is none, since the run is the copy's parent.
     report: Option<Report>,
+    looks: u32,
     /// How many looks in a row have found no sign of life where there should be one.
     idle_looks: u32,
     was_listed: bool,
@@ -76,6 +79,7 @@ impl Launch {
             task: site.spawn(&mut command)?,
             key: key.into(),
             report,
+            looks: 0,
             idle_looks: 0,
             was_listed: false,
         })
@@ -87,6 +91,7 @@ impl Launch {
 
     /// Call now and then with the kinds of `steps` that Slurm lists, since `srun` may outlast its step for good.
     pub fn look(&mut self, folder: &Path, steps: &[String], is_reachable: bool) {
+        self.looks += 1;
         let Some(report) = Report::read(&self.report_path(folder)) else { return };
         let is_listed = steps.contains(&kind(&self.key));
         self.was_listed |= is_listed;
@@ -111,6 +116,9 @@ impl Launch {
         }
         let Some(earlier) = self.report else { return Some(End { exit, was_stopped: false }) };
         let report = Report::read(&self.report_path(folder)).unwrap_or(earlier);
+        if report == Report::default() && self.looks < LOOKS_AFTER_REFUSAL {
+            return None;
+        }
         Some(End { exit: report.exit(), was_stopped: report.was_stopped })
     }
 }
@@ -127,6 +135,7 @@ mod tests {
             task,
             key: key.into(),
             report: Some(Report::default()),
+            looks: 0,
             idle_looks: 0,
             was_listed: false,
         };
@@ -138,5 +147,21 @@ mod tests {
             launch.look(folder.path(), &[kind(key)], true);
         }
         assert!(launch.end(folder.path()).unwrap().exit.unwrap().success());
+    }
+
+    #[test]
+    fn a_step_that_slurm_refused_is_not_tried_again_at_once() {
+        let (folder, key, report) =
+            (tempfile::tempdir().unwrap(), "0-0.toml".into(), Some(Report::default()));
+        let mut task = Task::spawn(&mut Command::new("false")).unwrap();
+        while task.exit().is_none() {
+            std::thread::yield_now();
+        }
+        let mut launch = Launch { task, key, report, looks: 0, idle_looks: 0, was_listed: false };
+        for _ in 0..LOOKS_AFTER_REFUSAL {
+            assert!(launch.end(folder.path()).is_none());
+            launch.look(folder.path(), &[], true);
+        }
+        assert!(launch.end(folder.path()).unwrap().exit.is_none());
     }
 }

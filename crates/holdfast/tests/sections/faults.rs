@@ -174,6 +174,28 @@ fn a_loads_first_allocation_has_one_timeout() {
     assert!(began.elapsed() < 2 * space.timeout());
 }
 
+/// That home is the one which knows whether the array was destroyed.
+#[test]
+fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
+    for is_hung in [false, true] {
+        let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+        let space = attach(&cluster);
+        space.set_timeout(Duration::from_secs(60));
+        let len = 2 * STRIPE as usize;
+        space.run(|section| section.alloc_at(at(0), STRIPE as usize)).unwrap();
+        let array = space.run(|section| holdfast::collections::Array::<u8>::create(section, len)).unwrap();
+        assert_eq!(array.addr(), at(STRIPE));
+        let leader = cluster.leader_of(1);
+        if is_hung {
+            cluster.pause(leader)
+        } else {
+            cluster.kill(leader)
+        }
+        assert_eq!(space.run_read_only(|section| array.get(section, len - 1)), Ok(0));
+        assert_eq!(space.run(|section| array.set(section, len - 1, &7)), Ok(()));
+    }
+}
+
 #[test]
 fn a_large_block_is_allocated_while_a_home_is_lost() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
