@@ -8,7 +8,7 @@ Models that tested release 0.2.0 left these suspicions without a case. Another m
 | `set_root` from Python, or from C++ with no tag, drops the tag of a root of 0.1.0. | [Fixed](bug-py-set-root-drops-tag.md), in the one function that all languages use. | `a_program_that_has_no_tag_leaves_a_roots_tag_as_it_is` |
 | A destroyed map reads as empty, and takes inserts. | [Fixed](bug-destroyed-map-reads-empty.md), but **open** once its memory is allocated again. | That file's tests |
 | `toupper` and `isalpha` answer in an executor's locale. | Ruled out, now that [a call's id has its locale](bug-executor-surroundings.md). | One run each with `g++ -O0` and `clang++ -O2`: busy calls from two processes, in C and in Latin-1 |
-| Clang reads ahead outside a section. | A crash, and no wrong answer. [Fixed](bug-clang-reads-ahead.md). | `nothing_is_read_ahead_outside_a_section` |
+| Clang reads ahead outside a section. | A crash, and no wrong answer. [Fixed](bug-clang-reads-ahead.md). | `a_reference_is_not_read_ahead_outside_a_section` |
 | A layout's unknown key has the value 1.5. | [Fixed](bug-layout-refuses-fractions.md). | `an_unknown_key_may_have_any_number_but_a_known_one_may_not` |
 | Tasks of asyncio share a snapshot. | [Fixed](bug-py-write-in-reader.md) with generators. | `test_tasks_share_a_snapshot` |
 | Unions are spoilt in maps, queues, and arrays of records. Unlisted fields get the process's bytes. | [Fixed](bug-py-update-drops-bits.md). | `test_storing_back_changes_no_byte` |

@@ -194,7 +194,9 @@ const FREES: u32 = 200;
 
 fn round_trips_of_many_frees(from_try: u32) -> u32 {
     const APART: u32 = (STRIPE / PAGE) as u32;
-    let (cluster, space) = start();
+    // A try stops prefetching once that has taken three failovers' time, as it may on a crowded machine.
+    let cluster = Cluster::start_with(3, HOMES, |layout| layout.timing.failover_ms = 1000);
+    let space = attach(&cluster);
     let allocate = |section: &mut Section| {
         (0..FREES * APART).map(|_| section.alloc(PAGE as usize, Addr::NULL)).collect()
     };

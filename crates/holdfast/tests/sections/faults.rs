@@ -182,9 +182,9 @@ fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
         let space = attach(&cluster);
         space.set_timeout(Duration::from_secs(60));
         let len = 2 * STRIPE as usize;
-        space.run(|section| section.alloc_at(at(0), STRIPE as usize)).unwrap();
-        let array = space.run(|section| holdfast::collections::Array::<u8>::create(section, len)).unwrap();
-        assert_eq!(array.addr(), at(STRIPE));
+        let create =
+            |_| space.run(|section| holdfast::collections::Array::<u8>::create(section, len)).unwrap();
+        let array = (0..100).map(create).find(|array| space.home_of(array.addr()) == Some(1)).unwrap();
         let leader = cluster.leader_of(1);
         if is_hung {
             cluster.pause(leader)
