@@ -1,5 +1,6 @@
 """Attaching to a cluster, and running sections."""
 
+import inspect
 import os
 import threading
 from collections.abc import Callable, Iterator
@@ -14,14 +15,6 @@ from ._section import Section
 
 P = ParamSpec("P")
 R = TypeVar("R")
-
-
-class _ThreadState(threading.local):
-    #: The process in which this thread is inside a body. A child that forks there is not inside it.
-    body_pid: int | None = None
-
-
-_thread = _ThreadState()
 
 
 class _Blocks(threading.local):
@@ -170,8 +163,17 @@ def _one_try(begin: Callable[[], _native.Try]) -> Iterator[Section]:
         attempt.abandon()
 
 
+def _is_in_body() -> bool:
+    """It asks the stack, since greenlets share a thread. A child that was forked in a body is not inside it."""
+    frame = inspect.currentframe()
+    while frame := frame and frame.f_back:
+        if frame.f_code is _run.__code__:
+            return frame.f_locals.get("_pid") == os.getpid()
+    return False
+
+
 def _run_writing(attempt: _native.Try, body: Callable[[Section], R]) -> R:
-    if _thread.body_pid == os.getpid():
+    if _is_in_body():
         attempt.abandon()
         raise Invalid("a section within another would commit at each of its tries; pass the section on instead")
     return _run(attempt, body)
@@ -179,9 +181,8 @@ def _run_writing(attempt: _native.Try, body: Callable[[Section], R]) -> R:
 
 def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:
     """The library decides in `finish` whether to run the body again. KeyboardInterrupt and SystemExit do not ask it."""
-    outer_pid = _thread.body_pid
+    _pid = os.getpid()  # For `_is_in_body`.
     try:
-        _thread.body_pid = os.getpid()
         while True:
             try:
                 result = body(Section(attempt))
@@ -197,5 +198,4 @@ def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:
                     return result
             attempt = following
     finally:
-        _thread.body_pid = outer_pid
         attempt.abandon()

@@ -9,6 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import greenlet
 import pytest
 from conftest import attach, wait_until
 
@@ -197,6 +198,18 @@ def test_a_body_that_only_reads_may_run_again_so_no_writing_section_begins_in_it
     space.run_recent(60, report)
     space.snapshot(120).run(report)
     assert space.run(increase, name) == 1
+
+
+def test_a_greenlet_is_inside_only_its_own_bodies(space, name):
+    main = greenlet.getcurrent()
+    readers = [greenlet.greenlet(space.run_read_only) for _ in range(2)]
+    for reader in readers:
+        reader.switch(lambda _: main.switch())
+    assert space.run(increase, name) == 1
+    for reader in readers:
+        while not reader.dead:
+            reader.switch()
+    assert space.run(increase, name) == 2
 
 
 def test_tasks_share_a_snapshot(space, name):
