@@ -14,6 +14,7 @@
 
 #include "fields.hpp"
 #include "procedures.hpp"
+#include "reach.hpp"
 
 namespace holdfast::detail {
 
@@ -28,6 +29,12 @@ template <class T>
 using AskingOrder = decltype(std::declval<const T &>().key_comp());
 template <class T>
 using AskingHash = decltype(std::declval<const T &>().hash_function());
+
+template <class T>
+constexpr bool can_bind_fields() {
+  if constexpr (count_fields<T>() == unknown_count) return false;
+  else return !may_have_anonymous_member<T>(std::make_index_sequence<count_elements<T>()>());
+}
 
 class Declarer {
  public:
@@ -94,7 +101,7 @@ class Declarer {
       state_.append(reinterpret_cast<const char *>(&copy), is_x87_number ? 10 : sizeof(T));
     } else if constexpr (std::is_array_v<T> || std::is_function_v<T>) {
       sees_all_ = false;
-    } else if constexpr (count_fields<std::remove_cv_t<T>>() != unknown_count) {
+    } else if constexpr (can_bind_fields<std::remove_cv_t<T>>()) {
       const auto add_fields = [&](const char *, const auto &...fields) { (this->template add<false>(fields), ...); };
       Aggregate<count_fields<std::remove_cv_t<T>>()>::use_HOLDFAST_FIELDS_if_this_fails(value, add_fields);
     } else if constexpr (shows_no_pointer<T>) {

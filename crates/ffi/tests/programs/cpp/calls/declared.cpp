@@ -101,7 +101,15 @@ static void check_tells_apart(Make make) {
   CHECK(depends_on(make(1)).state != depends_on(make(2)).state);
 }
 
+struct WithAnonymous {
+  long first;
+  __extension__ struct {
+    long x, y;
+  };
+};
+
 static void whole_values() {
+  check_tells_apart([](long number) { return WithAnonymous{1, {2, number}}; });
   check_tells_apart([](long number) { return Tariff{number, {1, 2}}; });
   check_tells_apart([](long number) { return std::vector<Matrix>{{number, {1, 2}}}; });
   check_tells_apart([](long number) { return std::set<long, ByZone>({0}, ByZone{number}); });
