@@ -83,6 +83,22 @@ fn with_a_key_that_may_write_that_one_ends_and_still_cannot_write() {
     assert_eq!(space.run_read_only(body), Err(Error::Invalid("a read-only section cannot write".into())));
 }
 
+#[test]
+fn a_reader_that_has_turned_to_claims_does_not_keep_losing_to_its_own_thread() {
+    let (_cluster, space) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| {
+        assert!(section.tries() < 12, "it keeps losing");
+        if section.tries() <= 3 {
+            return roam(section, &space).map(drop);
+        }
+        get(section, at(0)).map(|word| set(&space, at(0), word + 1))?;
+        // Its reads are confirmed at the end only if its stamp is old.
+        thread::sleep(Duration::from_millis(1100));
+        Ok(())
+    };
+    assert_eq!(space.run_read_only(body), Ok(()));
+}
+
 fn roam(section: &mut Section, writer: &Space) -> Result<i64> {
     assert!(section.tries() < 5, "it keeps losing");
     assert!(section.is_read_only());

@@ -593,7 +593,9 @@ impl<P: Port> Try<P> {
             } else if lost_at.is_some() && self.history.is_overtaken() {
                 self.history.consider_claims(true, self.port.now());
             }
-            self.plan_next_try();
+            if !self.is_read_only {
+                self.plan_next_try();
+            }
             self.plan_next_reading();
         }
         self.last_home = self.touched_home();

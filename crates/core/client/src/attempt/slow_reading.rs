@@ -63,8 +63,11 @@ impl<P: Port> Try<P> {
         let was_slow = self.port.now() >= self.this.began + self.shared.timers.failover;
         let was_calm = self.shared.elections() == self.this.elections
             && self.shared.slot_map().map_version == self.this.slot_map.map_version;
+        let has_claimed = self.is_read_only && self.mode() == Mode::Writing;
         let lost = &mut self.history.lost_snapshots;
-        if self.is_read_only && self.this.lacks_versions && was_slow {
+        // It may have lost to its own thread's writes, as a snapshot never does. So the two ways take turns.
+        lost.calm_count -= u32::from(has_claimed);
+        if self.is_read_only && !has_claimed && self.this.lacks_versions && was_slow {
             lost.count += 1;
             lost.calm_count += u32::from(was_calm);
         }
