@@ -14,6 +14,7 @@ That question is dropped while its home is out of reach, or the elements at the 
 | Mark the buckets after the free | The homes would keep the freed pages. |
 
 **Cost.** One more line to read, perhaps at another home, for a bucket or a shard that has never had an entry, and for an array. A small array shares that line with its neighbours in the heap, so their allocation is a conflict.
+A write that used to wait for nothing now takes a round trip for each array whose line is not cached. A model reading the change measured 5 s in place of 0.05 s for one element in each of 40,000 arrays. In Rust, `section.store(array.at(i)?, ..)` does not ask.
 
 **What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block (freed-memory-is-read).
 With the handles that programs have stored, no check can see that: destroy an array and create one of the same size, and the two handles have the same 32 bytes. The test shows it.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import operator
 from abc import abstractmethod
 from collections.abc import Iterator, Sequence
@@ -21,6 +22,8 @@ ObjectT = TypeVar("ObjectT", bound=Object)
 
 # How far a loop over an array fetches ahead.
 _PREFETCH_BYTES = 256 << 10
+
+_cuts = itertools.count()
 
 
 class Struct(Object, shows="struct"):
@@ -113,7 +116,7 @@ class Elements(Object, Sequence[T]):
     def __getitem__(self, index: SupportsIndex | slice) -> Any:
         first, part = self._part(index)
         if isinstance(index, slice):
-            return view(first.at(part.offset), part.type, is_slice=True)
+            return view(first.at(part.offset), part.type, cuts=(*self._hf_cuts, next(_cuts)))
         return read_field(first, part)
 
     @overload

@@ -22,11 +22,13 @@ class Extent(NamedTuple):
     end: int
     #: `Type.nesting`, which tells a struct from its only field.
     nesting: int
-    is_slice: bool = False
+    #: For a slice, a number of its own, after those of the slices that it was cut from.
+    cuts: tuple[int, ...] = ()
 
     def contains(self, other: Extent) -> bool:
         """Whether a store to a field or an element of `other` changes this object, and so does not replace it."""
-        is_outer = (self.nesting, not self.is_slice) >= (other.nesting, not other.is_slice)
+        is_source = self.nesting == other.nesting and other.cuts[: len(self.cuts)] == self.cuts
+        is_outer = is_source or self.nesting > other.nesting
         return is_outer and self.start <= other.start and other.end <= self.end
 
 
@@ -62,7 +64,7 @@ def occupant_at(attempt: Try, extent: Extent) -> Occupant:
     _index.scales.add(scale)
     neighbours = _index.groups.setdefault((attempt, scale, extent.start >> scale), WeakValueDictionary())
     occupant = neighbours.setdefault(extent, Occupant(neighbours))
-    if extent.is_slice:
+    if extent.cuts:
         _index.slices.add(occupant)
     return occupant
 
@@ -72,11 +74,15 @@ def is_any_slice_live() -> bool:
     return bool(_index.slices)
 
 
-def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object) -> None:
-    """`value` now lies from `start` to `end`, which is a field or some elements of `owner`."""
+def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object, *, is_exchange: bool) -> None:
+    """`value` now lies from `start` to `end`, which is a field or some elements of `owner`.
+
+    `is_exchange`: it is another span, which replaces one that it fills, even if it was stored through that.
+    """
     for neighbours in _groups_near(attempt, start, end):
         for extent, occupant in list(neighbours.items()):
-            if max(start, extent.start) >= min(end, extent.end) or extent.contains(owner):
+            is_filled = is_exchange and extent[:3] == (start, end, owner.nesting)
+            if max(start, extent.start) >= min(end, extent.end) or (extent.contains(owner) and not is_filled):
                 continue
             if value is None or occupant.record is not value:
                 occupant.is_replaced = True

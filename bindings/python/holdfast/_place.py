@@ -71,7 +71,7 @@ class Object:
     _hf_place: Place
     _hf_type: Type
     _hf_occupant = Occupant()
-    _hf_is_slice = False
+    _hf_cuts: tuple[int, ...] = ()
     _hf_shows: ClassVar[str] = ""
 
     def __init_subclass__(cls, shows: str = "") -> None:
@@ -108,7 +108,7 @@ class Object:
 
     def _hf_extent(self, first: Stored) -> Extent:
         """Where its fields or elements lie, given the place of the first."""
-        return Extent(first.addr, first.addr + self._hf_type.size, self._hf_type.nesting, self._hf_is_slice)
+        return Extent(first.addr, first.addr + self._hf_type.size, self._hf_type.nesting, self._hf_cuts)
 
     def _hf_bytes(self) -> bytes:
         """What storing or copying it takes."""
@@ -121,9 +121,9 @@ class Object:
         return "copied", size, int.from_bytes(place.read(size), "little") & self._hf_type.used_bits
 
 
-def view(place: Place, of: Type, shown_as: str = "", *, is_slice: bool = False) -> Any:
+def view(place: Place, of: Type, shown_as: str = "", *, cuts: tuple[int, ...] = ()) -> Any:
     """The object of a type at a place. This reads nothing but a collection's handle."""
     made = object.__new__(of.declared_by or CLASSES[shown_as or (of.name if of.kind == "collection" else of.kind)])
-    vars(made).update(_hf_is_slice=is_slice)
+    vars(made).update(_hf_cuts=cuts)
     made._hf_bind(place, of)
     return made
