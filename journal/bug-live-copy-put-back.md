@@ -11,6 +11,7 @@
 
 **Other seals.** One that is made once for each run survives if that run is killed and a copy is then written over the folder in place, which is just when one reaches for a copy.
 A file's time of change would show that too, but `chmod`, `cp -al` and a `touch` against a purge of scratch space would then break it.
+The first was a hidden file, which `rm state/*` and `cp copy/*` pass over. A model reading the fix found that (copy-put-back-by-glob).
 
 **Cost.** A small file is written each second, with no flush, unless `--disks` is given. A rename costs `up` a restart of its nodes.
 

@@ -144,7 +144,7 @@ pub fn cut_off_former_keys(file: &ClusterFile, nodes: &[NodeId], began: GrantTim
 pub fn rotate(args: RotateArgs) -> anyhow::Result<()> {
     let path = args.cluster.path.display();
     args.cluster.load()?.require(Role::Operator)?;
-    let _turn = crate::resize::lock(&args.cluster.path).with_context(|| format!("cannot lock {path}"))?;
+    let _turn = crate::file_lock::lock(&args.cluster.path).with_context(|| format!("cannot lock {path}"))?;
     let mut file = args.cluster.load()?;
     if args.finish {
         retire_old_keys(&file, args.force)?;

@@ -1,8 +1,6 @@
 //! `holdfast add`, `remove` and `replace`: one order, that some nodes join and some leave.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -12,7 +10,7 @@ use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::levels::Level;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
-use rustix::fs::{AtFlags, CWD, FlockOperation, StatxAttributes, StatxFlags, flock, statx};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::options::{ClusterOption, describe_nodes};
 use crate::progress::{Watching, hindrance};
@@ -195,21 +193,9 @@ fn check_replaceable(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Keeps other commands from replacing the file, until the result is dropped.
-pub fn lock(path: &Path) -> io::Result<File> {
-    loop {
-        // NFS locks only a file that is open for writing. But a read-only file can be replaced too.
-        let file = File::options().read(true).write(true).open(path).or_else(|_| File::open(path))?;
-        rustix::io::retry_on_intr(|| flock(&file, FlockOperation::LockExclusive))?;
-        // Whoever had the lock may have put another file in its place.
-        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
-            return Ok(file);
-        }
-    }
-}
-
 fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -> anyhow::Result<()> {
-    let _turn = lock(&cluster.path).with_context(|| format!("cannot lock {}", cluster.path.display()))?;
+    let _turn = crate::file_lock::lock(&cluster.path)
+        .with_context(|| format!("cannot lock {}", cluster.path.display()))?;
     // A later command may have written more nodes into the file since this one read it.
     let mut file = cluster.load()?;
     ensure!(

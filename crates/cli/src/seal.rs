@@ -11,7 +11,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crate::folder::OpenFolder;
 
-const NAME: &str = ".seal";
+/// With no dot in front, so that a `*` deletes and copies it with the rest.
+const NAME: &str = "holdfast.seal";
 const DRAFT_NAME: &str = ".seal.new";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -10,6 +10,6 @@ def main(turn):
         Path("killed").touch()
     keyboard, terminal = pty.openpty()
     os.write(keyboard, b"1\n2\n3\n\x04")
-    code = subprocess.call([HOLDFAST, "run", "--dir", "state", "--", "sh", "copy.sh"], stdin=terminal, start_new_session=True)
+    code = subprocess.call(["setsid", "--ctty", "--wait", HOLDFAST, "run", "--dir", "state", "--", "sh", "copy.sh"], stdin=terminal)
     lines = Path("done").read_text().split() if code == 0 else None
     promise(code or lines == list("123"), f"the run exited with 0, and its program got the lines {lines}")

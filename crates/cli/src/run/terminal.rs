@@ -16,11 +16,11 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// None if the run is in the background, where its copy cannot read, or if the system cannot tell.
+    /// None unless the run is the terminal's foreground job, since others may then read. Also if the system cannot tell.
     pub fn watch() -> Option<Reads> {
         // SAFETY: neither call has conditions.
         let (foreground, ours) = unsafe { (libc::tcgetpgrp(stdin().as_raw_fd()), libc::getpgrp()) };
-        if foreground > 0 && foreground != ours {
+        if foreground != ours {
             return None;
         }
         let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;

@@ -68,14 +68,17 @@ fn down_in_a_hard_linked_copy_leaves_the_original_running() {
 
 #[test]
 fn a_copy_that_was_made_during_a_run_is_refused_in_the_originals_own_folder() {
-    for (is_killed, put_back) in [(false, "rm -r state/*; cp -a copy/. state"), (true, "cp -a copy/. state")]
-    {
+    for (is_killed, put_back) in [
+        (false, "rm -r state/*; cp -a copy/. state"),
+        (false, "rm -r state/*; cp -a copy/* state"),
+        (true, "cp -a copy/. state"),
+    ] {
         let (folder, mut run) = start_counting("");
         let folder = folder.path();
         // Files may come and go under it.
         shell(folder, "cp -a state copy || true");
         if is_killed {
-            let seal = |name: &str| fs::read(folder.join(name).join(".seal")).ok();
+            let seal = |name: &str| fs::read(folder.join(name).join("holdfast.seal")).ok();
             eventually("the run has gone on", || seal("state") != seal("copy"));
             kill(run, folder);
         } else {
