@@ -226,11 +226,6 @@ impl AsyncSection {
         self.attempt.catch_up().await.map_err(|failure| self.explain(failure))
     }
 
-    /// Those of one step, which has one timeout.
-    fn others_of_step(&self) -> Sections {
-        self.others().within(self.space().timeout())
-    }
-
     /// Another's remains may lie at a home that is down, and that this load does not need.
     async fn sweep_briefly(&mut self) {
         let others = self.others().within(Duration::ZERO);
@@ -276,7 +271,7 @@ impl AsyncSection {
 
     async fn add_arena(&mut self, len: u64) -> Result<()> {
         let mut shortage = Shortage::default();
-        let others = self.others_of_step();
+        let others = self.others();
         let data = loop {
             match self.reserve_arena(&others, len).await {
                 Ok(None) | Err(Error::NoSpace(_)) if self.make_room(&mut shortage).await? => {}
@@ -305,7 +300,7 @@ impl AsyncSection {
         self.check()?;
         let Some(mut record) = self.loading().record else { return Ok(()) };
         self.catch_up().await?;
-        let others = self.others_of_step();
+        let others = self.others();
         let mut shortage = Shortage::default();
         while let Err(error) = record.take_turn(&others).await {
             if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
@@ -352,9 +347,9 @@ impl AsyncSection {
             if load.record.take().is_none() {
                 return Ok(());
             }
-            match self.record(&self.others_of_step()).await {
+            match self.record(&self.others()).await {
                 // This try may find that it has nothing to build.
-                Ok(_) | Err(Error::NoSpace(_) | Error::Conflict(_) | Error::Fenced) => Ok(()),
+                Ok(_) | Err(Error::NoSpace(_)) => Ok(()),
                 Err(error) => Err(self.fail_load(error)),
             }
         })
