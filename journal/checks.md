@@ -834,7 +834,7 @@ All testers and readers were models that had written none of the code.
 | Five readers of the fixes, for 10 to 20 minutes each | 4 | 7 | 9 | 4 | 5 | 19 of 29 |
 
 Only finds with a case are counted. They are not running out. Nobody has yet read the fixes of the second row's finds. Those of `force`, `upgrade --finish` and the old checkpoints were read, but not tried.
-[The record against each promise](../bench/results/checks/2027-01-09-record.md) is of 0.2.0, and did not reach 44 of 149.
+[The record against each promise](../bench/results/checks/2027-01-09-record.md) is of `b8e7331c`. It reached all but two of the 149, and 33 only in part.
 
 ### The judges
 A simulated run is now judged for safety first, however it ends, and a world also while its test is failing. The measure of the 2 s sees open sections and quick errors. The slow expected failures in `open.rs`, `crowd.rs` and `starved.rs` must end.
