@@ -8,4 +8,4 @@
 The second read for 23 ms and committed for 43, and was refused with no line to blame. The third took 20 ms. It was the only section of the six cuts that took over 75 ms.
 We have not found why the second try was slow and refused, and no fix was tried.
 
-**Test.** The same. It may miss the 100 ms, and must keep 150.
+**Test.** The run of that test has shifted again, so it passes and demands its 100 ms as before. That is luck, and no fix. `nor_does_one_under_a_slightly_different_load` may miss the 100 ms, and must keep 150.

@@ -173,8 +173,14 @@ fn hundreds_of_machines_in_a_square_lose_a_whole_row_at_once() {
 
 #[test]
 fn a_busy_link_that_stalls_holds_up_nobody_for_long() {
-    let slowest = stall_links(8_000, 300 * MILLI, 150 * MILLI);
-    holdfast_known::known_issue("stalled-link-tail", "beside the stall", || {
+    stall_links(8_000, 300 * MILLI, 100 * MILLI);
+}
+
+/// About one cut in fifty misses, and any change of the protocol draws them anew.
+#[test]
+fn nor_does_one_under_a_slightly_different_load() {
+    let slowest = stall_links_of(large(16, 1, 16), 8_050, 300 * MILLI, 150 * MILLI);
+    holdfast_known::known_race("stalled-link-tail", "beside the stall", || {
         assert!(slowest < 100 * MILLI, "a section took {slowest} us beside the stall");
     });
 }
