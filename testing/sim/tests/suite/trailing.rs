@@ -61,6 +61,16 @@ fn a_commit_whose_stamp_never_comes_is_aborted_and_frees_its_lines() {
     assert!(world.now() < began + SECOND);
 }
 
+#[test]
+fn one_whose_stamp_comes_after_a_slow_failover_commits() {
+    let (mut world, a, _, attempt) = stage_transfer(Setup::new(9, 3, 3));
+    let job = commit_without_stamps(&mut world, a, attempt);
+    world.run_for(700 * MILLI);
+    world.stop_intercepting();
+    let result = world.finish(job);
+    holdfast_known::known_issue("late-stamp-costs-try", "Conflict", || assert_eq!(result, Ok(())));
+}
+
 /// The other home's no is lost, so only the root tells it of the fence.
 #[test]
 fn a_sleeper_that_commits_after_its_fence_never_sends_its_last_prepare() {
