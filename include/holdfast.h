@@ -230,6 +230,8 @@ const unsigned char *hf_over_flag(const hf_section *section);
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
 /* For holdfast.hpp alone: a pointer's room that is this thread's own, and at first NULL. */
 void *hf_thread_slot(void);
+/* For the same: two more that are the whole process's. */
+void *hf_process_slots(void);
 /* For the same: until the guard ends, a fault in this mapping is noted, and opens its page. A handler
  * for SIGSEGV does that, and passes other faults on. NULL if the process has too many guards. */
 typedef struct hf_guard hf_guard;

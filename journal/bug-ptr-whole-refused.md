@@ -10,6 +10,7 @@ That took `ulimit -v` or `-d`, or five such sections at once in a space of 16 Ti
 **Cause.** The program may have a reference into the part's copy, so that cannot move. The whole needs the addresses around it, and with the right alignment.
 
 **Fix.** A try that cannot reserve the whole space reserves 1 GiB on either side of each place that it visits (`mirror.hpp`). Under `ulimit -v` that is a thousandth of the limit, and at least 1 MiB. `ulimit -d` [no longer counts a mirror](bug-open-mirror-counts-as-memory.md).
+A type that reaches beyond its size reserves its whole block, since neighbours then overlap. A tester found a scan of 2.4 MB of such objects refused (long-scan-refused).
 
 **Cost.** Such a try makes seven more system calls for each place.
 

@@ -10,6 +10,9 @@
 
 Two gaps belong to [local-pointers-in-space](bug-local-pointers-in-space.md). A compiler may take a small variant apart into numbers: of 39 ways to store a wrapped or bare pointer, GCC at -O2 hid two, and Clang two. And Clang's code does not name a variant's alternatives, so if one function copies several variants of one size, only the pointers that they have in common are seen.
 
-**Cost.** An optional that holds a local pointer when it is copied in is refused even if the section empties it afterwards.
+**removed-pointer-refused.** A later tester found a section refused for a local pointer that it had taken out again, by an optional's `reset` or a vector's `pop_back`: the bytes stay.
+The flag is now read when the body ends, and `holdfast::allocator` reports each element that it destroys. Where the optimiser has taken an optional apart, its pointer still counts after a `reset`.
+
+**Cost.** A call for each element that is destroyed in the space, unless it is a number.
 
 **Test.** `plain::a_pointer_to_the_processs_own_memory_is_not_saved`.

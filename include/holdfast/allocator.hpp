@@ -13,6 +13,7 @@ namespace detail {
 extern "C" {
 // Says that the allocator at this place outside the space has begun (1) or ceased (-1) to own memory in the space. Returns how many do.
 std::int64_t holdfast_plain_borrow(const void *allocator, int change) noexcept;
+void holdfast_plain_after_destruction(const void *element, std::size_t len) noexcept;
 // Undoes the section, which throws Invalid.
 void holdfast_plain_reject(const char *why) noexcept;
 }
@@ -77,6 +78,14 @@ class allocator {
     if (side_.is_space()) return plain::deallocate(block);
     // An exception may have given it back to its container there.
     detail::holdfast_plain_reject("a container outside the space freed a node in it: splice, merge and node handles cannot move nodes into or out of the space");
+  }
+
+  template <class Element>
+  void destroy(Element *element) noexcept(std::is_nothrow_destructible_v<Element>) {
+    std::destroy_at(element);
+    if constexpr (!std::is_arithmetic_v<Element> && alignof(Element) >= alignof(void *)) {
+      if (detail::is_in_space(element)) detail::holdfast_plain_after_destruction(element, sizeof(Element));
+    }
   }
 
   template <class Other>

@@ -23,9 +23,8 @@ namespace holdfast {
 namespace detail {
 
 extern "C" {
-// Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer. If it outlives the body
-// even so, `make_local` is called on it then.
-bool holdfast_plain_may_borrow(void *container, std::size_t len, void (*make_local)(void *)) noexcept;
+// Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer.
+bool holdfast_plain_may_borrow(void *container) noexcept;
 // Tells the running section, if any, that the elements of a local container go to another. `to` is null if they go into the space.
 void holdfast_plain_before_move(void *to, const void *from) noexcept;
 }
@@ -112,17 +111,10 @@ class Placed : public Base {
     return *this;
   }
 
-  static void make_local(void *place) {
-    Base &self = *static_cast<Placed *>(place);
-    Base local(std::move(self), Allocator());
-    self.~Base();
-    ::new (static_cast<void *>(&self)) Base(std::move(local));
-  }
-
   // Borrowing a buffer in the space lets std::swap and the algorithms neither copy nor invalidate it.
   static Allocator allocator_at(void *place, const Base &source) noexcept {
     note_move(place, is_in_space(place), source);
-    return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_may_borrow(place, sizeof(Base), make_local))));
+    return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_may_borrow(place))));
   }
 };
 

@@ -265,12 +265,18 @@ class Copies {
       // Neighbours share their copy, or each element of an array would have a long one.
       span = extents_.widen(section_, addr, span, (reach.before + reach.after + len + HF_PAGE_SIZE) / HF_PAGE_SIZE * HF_PAGE_SIZE, space);
     }
-    if (!is_read_only_ && leaves_granules && !mirror_.reserve(span, space)) span = with_neighbours(addr, span, space);
+    if (!is_read_only_ && leaves_granules && !reserve_block(addr, span)) span = with_neighbours(addr, span, space);
     // Packed records overlap each other's reach, and so must stay in their places.
     if (!is_read_only_ && addr % alignment != 0 && alignment <= sizeof(long)) alignment = 1;
     span = {span.start + (addr - span.start) % alignment, std::max(span.end, addr + len)};
     const View view = lend_span(span, alignment);
     return is_read_only_ ? View{view.now + (addr - span.start), nullptr} : view + (addr - span.start);
+  }
+
+  // Neighbours' spans overlap, so one reservation should have them all.
+  bool reserve_block(hf_addr addr, Span span) {
+    const Span space = whole_space();
+    return mirror_.reserve(extents_.widen(section_, addr, space, 1, span), space) || mirror_.reserve(span, space);
   }
 
   // With no mirror, overlapping spans cannot be copied one by one across pages. So the first takes much of its block along.

@@ -39,35 +39,42 @@ class __attribute__((visibility("default"))) KnownClass {
   KnownClass(const KnownClass &) = delete;
   KnownClass &operator=(const KnownClass &) = delete;
   ~KnownClass() {
-    KnownClass **link = &newest_;
+    KnownClass **link = &list().newest;
     while (*link && *link != this) link = &(*link)->older_;
     if (*link) *link = older_;
   }
 
   // Of any class, on either side.
-  static inline std::atomic<std::size_t> longest_overhang{0};
+  static std::size_t longest_overhang() noexcept { return list().longest_overhang; }
 
  private:
+  // A plugin may derive from its host's classes, and share no symbol with it. So this lies in libholdfast.so.
+  struct List {
+    KnownClass *newest;
+    std::atomic<std::size_t> longest_overhang;
+  };
+  static List &list() noexcept { return *static_cast<List *>(hf_process_slots()); }
+
   void enter() noexcept {
     for (const KnownClass *other = older_; other; other = other->older_) {
       relate(*this, *other);
       relate(*other, *this);
     }
-    newest_ = this;
+    list().newest = this;
   }
 
   static void relate(const KnownClass &base, const KnownClass &derived) noexcept {
     if (!base.as_base_ || !derived.as_derived_ || (derived.size_ <= base.size_ && derived.tail_ == Tail::none)) return;
     const std::size_t offset = base.as_base_(derived.as_derived_);
-    if (offset == unrelated) return;
+    // Another module may give the base's name to a shorter class.
+    if (offset == unrelated || offset + base.size_ > derived.size_) return;
     base.overhang_->tail = std::max(base.overhang_->tail.load(), derived.tail_);
     base.overhang_->before = std::max(base.overhang_->before.load(), offset);
     base.overhang_->after = std::max(base.overhang_->after.load(), derived.size_ - offset - base.size_);
-    longest_overhang = std::max(longest_overhang.load(), derived.size_ - base.size_);
+    list().longest_overhang = std::max(longest_overhang(), derived.size_ - base.size_);
   }
 
-  static inline KnownClass *newest_ = nullptr;
-  KnownClass *older_ = newest_;
+  KnownClass *older_ = list().newest;
   const std::size_t size_;
   const Tail tail_ = Tail::none;
   const Throw as_derived_ = nullptr;

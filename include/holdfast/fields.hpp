@@ -33,6 +33,8 @@
   auto holdfast_fields(const ::holdfast::detail::FieldVisitor<Class> &holdfast_visitor) const {                       \
     return holdfast_visitor({#__VA_ARGS__, HOLDFAST_QUOTE(__VA_ARGS__)}, __VA_ARGS__);                                 \
   }                                                                                                                    \
+  /* Even in a template, where nothing calls it. */                                                                   \
+  __attribute__((used)) static void holdfast_note() noexcept { ::holdfast::detail::note_class_with_fields<Class>(); }  \
   friend struct ::holdfast::detail::ListedFields
 #define HOLDFAST_QUOTE(...) #__VA_ARGS__
 

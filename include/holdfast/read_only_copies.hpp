@@ -193,7 +193,7 @@ class ReadOnlyCopies {
 
   static constexpr std::size_t longest_margin = 512;
 
-  const std::size_t margin_ = std::min(KnownClass::longest_overhang.load(), longest_margin);
+  const std::size_t margin_ = std::min(KnownClass::longest_overhang(), longest_margin);
   PageTable<Entry> table_;
   std::forward_list<Page> pages_, old_pages_;
   std::forward_list<Apart> apart_, old_apart_;

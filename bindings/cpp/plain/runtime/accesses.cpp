@@ -130,15 +130,10 @@ static holdfast_plain_pointer_row row_of(const void *rows, std::size_t nth) {
   return row;
 }
 
-// Whether the optionals and variants around a pointer hold it.
-static bool is_present(const char *pointer, const holdfast_plain_pointer_row &row) {
-  return std::all_of(std::begin(row.tags), std::end(row.tags), [=](auto tag) { return tag.distance == 0 || load<std::uint8_t>(pointer + tag.distance) == tag.value; });
-}
-
 static void check_row(Block &block, void *to, const void *from, std::size_t len, holdfast_plain_pointer_row row) {
   for (; row.count > 0 && row.offset + sizeof(void *) <= len; --row.count, row.offset += row.stride) {
     const char *const pointer = static_cast<char *>(to) + row.offset;
-    if (is_present(pointer, row)) block.after_pointer_write(pointer, static_cast<const char *>(from) + row.offset, row.kind);
+    if (block.is_present(pointer, row)) block.after_pointer_write(pointer, static_cast<const char *>(from) + row.offset, row);
   }
 }
 

@@ -47,7 +47,8 @@ void holdfast_plain_set_root(const char *, const void *, ChangeRoot) noexcept { 
 void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
 void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
 std::int64_t holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
-bool holdfast_plain_may_borrow(void *, std::size_t, Body) noexcept { stop_outside(); }
+bool holdfast_plain_may_borrow(void *) noexcept { stop_outside(); }
+void holdfast_plain_after_destruction(const void *, std::size_t) noexcept { stop_outside(); }
 void holdfast_plain_before_move(void *, const void *) noexcept {}
 void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
@@ -81,7 +82,8 @@ static void restart_on_change() { Block::current().restart_on_change(); }
 static void set_name(const char *name) { Block::current().set_name(name); }
 static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
 static std::int64_t borrow(const void *allocator, int change) { return Block::current().count_borrower(allocator, change); }
-static bool may_borrow(void *container, std::size_t len, Body make_local) { return Block::current().may_borrow({{container, len}, make_local}); }
+static bool may_borrow(void *container) { return Block::current().may_borrow(container); }
+static void after_destruction(const void *element, std::size_t len) { Block::current().after_destruction(element, len); }
 static void before_move(const void *to, const void *from) { Block::current().before_container_move(to, from); }
 static void reject(const char *why) { Block::current().reject(why); }
 
@@ -119,6 +121,7 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_borrow", inside::borrow},
       {"holdfast_plain_may_borrow", inside::may_borrow},
       {"holdfast_plain_before_move", inside::before_move},
+      {"holdfast_plain_after_destruction", inside::after_destruction},
       {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},
       {"holdfast_plain_watch", inside::watch},

@@ -15,7 +15,7 @@ Strays::Stray Strays::stored_here(Evidence evidence) {
   struct Walk {
     Stray stray;
     std::size_t depth;
-  } walk{{evidence, false, {}}, 0};
+  } walk{{evidence, false, {}, {}}, 0};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
     walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
@@ -44,8 +44,13 @@ std::string Strays::Stray::trace() const {
   return command.empty() ? "" : ". With -g, this shows the lines that stored it:" + command;
 }
 
-void Strays::note_pointer(hf_addr at, std::uintptr_t pointer) {
-  if (holdfast::detail::is_address_in_process(pointer)) by_store_[{at, pointer}] = stored_here(typed);
+void Strays::note_pointer(hf_addr at, std::uintptr_t pointer, const holdfast_plain_pointer_row &row) {
+  if (!holdfast::detail::is_address_in_process(pointer)) return;
+  const auto [entry, is_new] = by_store_.try_emplace({at, pointer});
+  // An inner section's exception may bring back an earlier store, with its own tags.
+  const bool agrees = is_new || std::memcmp(entry->second.row.tags, row.tags, sizeof row.tags) == 0;
+  entry->second = stored_here(typed);
+  if (agrees) entry->second.row = row;
 }
 
 void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence) {
@@ -63,6 +68,8 @@ void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog 
 void Strays::note_copy(Store original, hf_addr to) {
   const Stray &stray = by_store_.at(original);
   Stray &copy = by_store_.try_emplace({to, original.second}, stray).first->second;
+  // It may have left its optional behind.
+  copy.row = {};
   copy.evidence = std::max(copy.evidence, stray.evidence);
 }
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <string>
 
+#include "../abi.hpp"
 #include "own_heap.hpp"
 #include "undo_log.hpp"
 
@@ -34,13 +35,15 @@ class Strays {
     bool is_dangling;
     // The calls that led to the store, the innermost first.
     std::array<std::uintptr_t, 20> calls;
+    // For its tags.
+    holdfast_plain_pointer_row row;
 
     // The end of a message: how to find their lines.
     std::string trace() const;
   };
 
   // Each of these three is told of a write to the space.
-  void note_pointer(hf_addr at, std::uintptr_t pointer);
+  void note_pointer(hf_addr at, std::uintptr_t pointer, const holdfast_plain_pointer_row &row);
   void note_dangling(hf_addr at, std::uintptr_t pointer) { (by_store_[{at, pointer}] = stored_here(typed)).is_dangling = true; }
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
   void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence);

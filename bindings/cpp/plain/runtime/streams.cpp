@@ -109,6 +109,9 @@ struct Ios : ios {
   using ios::init;
   static constexpr auto cache_locale = Member<ios, void, const std::locale &>::call<&Ios::_M_cache_locale>;
 
+  // The library's `fill()` writes to the stream at its first call.
+  static char fill_of(const ios &stream) { return stream.*&Ios::_M_fill_init ? stream.*&Ios::_M_fill : stream.widen(' '); }
+
   static void add_state_or_rethrow(Ios &stream, iostate state) {
     stream._M_streambuf_state |= state;
     if (stream._M_exception & state) throw;
@@ -154,7 +157,11 @@ void construct_base(void *place) {
 }
 
 constexpr auto initialise = Member<ios, void, std::streambuf *>::call<&Ios::init>;
-constexpr auto get_fill = ask<static_cast<char (ios::*)() const>(&ios::fill)>;
+// An inlined setter counts on that write.
+char get_fill(ios &stream) {
+  before_changing(&stream, sizeof stream);
+  return uninstrumented([&] { return stream.fill(); });
+}
 constexpr auto set_fill = Member<ios, char, char>::call<&ios::fill>;
 constexpr auto clear_state = Member<ios, void, ios::iostate>::call<&ios::clear>;
 constexpr auto add_state = Member<ios, void, ios::iostate>::call<&ios::setstate>;
@@ -371,6 +378,10 @@ struct StringStream {
     before_move(other);
     uninstrumented([&] { one.swap(other); });
   }
+  static void construct_moved_base(Stream &to, const long *const *tables, Stream &from) {
+    construct_empty_base(to, tables);
+    swap(to, from);
+  }
   static Stream &assign(Stream &to, Stream &from) {
     swap(to, from);
     set_text(from, {});
@@ -476,7 +487,7 @@ static_assert(sizeof(Sentry) == sizeof(ostream::sentry));
 
 ostream &insert_bytes(ostream &stream, const char *bytes, std::streamsize len) {
   if (stream.width() <= len) return emit_field(stream, string_view(bytes, len));
-  OwnString padded(stream.width() - len, uninstrumented([&] { return stream.fill(); }));
+  OwnString padded(stream.width() - len, uninstrumented([&] { return Ios::fill_of(stream); }));
   padded.insert((stream.flags() & ios::adjustfield) == ios::left ? 0 : padded.size(), bytes, len);
   return emit_field(stream, padded);
 }
@@ -513,7 +524,7 @@ HOLDFAST_PURE size_t spell(char *to, size_t capacity, const ios &style, Number n
   speller.flags(style.flags());
   speller.precision(style.precision());
   speller.width(style.width());
-  speller.fill(style.fill());
+  speller.fill(Ios::fill_of(style));
   speller << number;
   const OwnString text = speller.str();
   text.copy(to, capacity);

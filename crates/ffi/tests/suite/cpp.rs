@@ -61,6 +61,26 @@ fn the_first_of_many_structs_that_end_in_an_array_of_one_is_read_alone() {
     });
 }
 
+#[test]
+fn an_exempted_struct_may_end_in_a_flexible_array() {
+    let cluster = Cluster::start(1, 1);
+    let build = |followed: &str| {
+        let source = cluster.folder().join("flexible.cpp");
+        let declarations = "#include <holdfast.hpp>
+            struct route { long count, stops[]; };
+            template <> inline constexpr bool holdfast::allow_pointers<route> = true;
+            struct Listed : route { HOLDFAST_FIELDS(Listed, count, stops); };";
+        fs::write(
+            &source,
+            format!("{declarations} long count(holdfast::Ptr<{followed}> it) {{ return it->count; }}"),
+        )
+        .unwrap();
+        compile(&cluster, "g++ -std=c++17 -fsyntax-only", &source, "holdfast");
+    };
+    build("Listed");
+    known_issue("exempt-flexible-no-build", "use_HOLDFAST_FIELDS_if_this_fails", || build("route"));
+}
+
 fn run_with_few_addresses(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_few_addresses.cpp"), "holdfast");
@@ -70,6 +90,7 @@ fn run_with_few_addresses(case: &str) {
 #[test]
 fn typed_pointers_with_few_addresses() {
     run_with_few_addresses("most_objects_need_no_mirror");
+    run_with_few_addresses("a_long_array_of_bases_may_be_scanned");
 }
 
 #[test]

@@ -33,10 +33,13 @@ char text[] = "12.5 Rye,Harrison", rye[] = "Rye";
 double real = 0.75;
 int number = 255;
 std::ofstream file("/dev/null");
+ostringstream older;
 
 template <class Stream>
 struct LogLine : Stream {
   using Stream::Stream;
+  LogLine() = default;
+  LogLine(LogLine &&other) : Stream(std::move(other)) {}
 };
 
 template <class Error>
@@ -112,6 +115,8 @@ static const Use uses[] = {
     USE(out << file.is_open() << file.rdbuf()->sputc('a') << file.rdbuf()->sputn(text, 3) << (file << std::bitset<3>(5) << std::ends).good()),
     USE(move_about<ostringstream>(out)),
     USE(move_about<std::stringstream>(out)),
+    USE(older = ostringstream(); older << number << std::setw(9) << rye; out << older.str()),
+    USE(LogLine<std::stringstream> one; one << text; auto other = std::move(one); other << number; out << other.str()),
     USE(derive<ostringstream>(out)),
     USE(derive<std::stringstream>(out)),
     USE(out << (ostringstream() << number).str()),

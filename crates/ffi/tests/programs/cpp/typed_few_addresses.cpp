@@ -67,10 +67,22 @@ static void a_whole_across_pages_follows_its_part() {
   CHECK(peek(across.addr()) == 10);
 }
 
+// It is longer than what is reserved around its first element.
+static void a_long_array_of_bases_may_be_scanned() {
+  constexpr long count = 20 * MIB / sizeof(Point);
+  limit_addresses();
+  ours().load([&](Section &section) {
+    const Ptr<Point> points = section.alloc<Point>(count);
+    for (long nth = 0; nth < count; nth += 2) CHECK((points + nth)->x == 0);
+    section.free(points);
+  });
+}
+
 static void a_long_array_follows_its_element() {
   const Ptr<Load> loads(fresh(64 * MIB));
   limit_addresses();
   ours().run([&](Section &) { loads->weight = 1, loads.borrow(64 * MIB / sizeof(Load)); });
 }
 
-MAIN(CASE(a_long_array_follows_its_element), CASE(most_objects_need_no_mirror), CASE(a_whole_across_pages_follows_its_part))
+MAIN(CASE(a_long_array_of_bases_may_be_scanned),
+     CASE(a_long_array_follows_its_element), CASE(most_objects_need_no_mirror), CASE(a_whole_across_pages_follows_its_part))

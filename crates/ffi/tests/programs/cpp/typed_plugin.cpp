@@ -8,7 +8,19 @@ using holdfast::Section;
 
 extern "C" long commit_alone(const holdfast::Space &space, Ptr<long> toll, void (*change)(Ptr<long>));
 
+struct Shape {
+  long kind;
+};
+extern "C" long last_side(const Shape &shape);
+
 #ifdef PLUGIN
+template <int Sides>
+struct Polygon : Shape {
+  long sides[Sides];
+  HOLDFAST_FIELDS(Polygon, kind, sides);
+};
+long last_side(const Shape &shape) { return static_cast<const Polygon<4> &>(shape).sides[3]; }
+
 long commit_alone(const holdfast::Space &space, Ptr<long> toll, void (*change)(Ptr<long>)) {
   const long as_the_host_sees_it = *toll;
   Section section(space);
@@ -34,5 +46,12 @@ static void both_use_the_innermost_section() {
   CHECK(peek(toll.addr()) == 9);
 }
 
-MAIN(CASE(both_use_the_innermost_section))
+static void a_plugins_template_may_derive_from_the_hosts_class() {
+  const auto in_plugin = reinterpret_cast<decltype(last_side) *>(dlsym(dlopen("./plugin.so", RTLD_NOW), "last_side"));
+  const Ptr<Shape> shape(fresh(40));
+  poke(shape.addr() + 32, 7);
+  CHECK(ours().run([=](Section &) { return in_plugin(*shape.borrow(1)); }) == 7);
+}
+
+MAIN(CASE(a_plugins_template_may_derive_from_the_hosts_class), CASE(both_use_the_innermost_section))
 #endif

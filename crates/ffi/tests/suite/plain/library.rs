@@ -12,8 +12,9 @@ const FLAGS: &str = "-Wall -Werror $(pkg-config --cflags --libs holdfast-plain)"
 
 #[test]
 fn library_calls_do_what_they_do_outside_a_section() {
-    let options = ["-O0 -fno-builtin", "-O2 -std=c++20 -D_FORTIFY_SOURCE=2"];
-    for_each(&options, &options[1..], |cluster, compiler| {
+    let options = ["-O0 -fno-builtin", "-O1", "-O2 -std=c++20 -D_FORTIFY_SOURCE=2", "-O3", "-Os", "-Og"];
+    // To Clang, -Og is -O1.
+    for_each(&options, &options[..5], |cluster, compiler| {
         let source = program("cpp/plain_library.cpp");
         let said =
             shell(cluster, &format!("{compiler} '{}' {FORCE_RESTARTS} {FLAGS} 2>&1", source.display()));
@@ -73,11 +74,13 @@ fn what_the_reference_lists_works_at_every_level_and_with_a_static_library() {
         "-O0 -static-libstdc++",
         "-O1",
         "-O2 -D_FORTIFY_SOURCE=2 -static-libstdc++",
+        "-O2 -flto -w",
         "-O3 -std=c++20",
         "-Os -std=c++20",
         "-Og -std=c++20",
     ];
-    for_each(&for_gcc, &["-O0", "-O2 -std=c++20 -static-libstdc++", "-Os"], |cluster, compiler| {
+    let for_clang = ["-O0", "-O1", "-O2 -std=c++20 -static-libstdc++", "-O3 -flto", "-Os"];
+    for_each(&for_gcc, &for_clang, |cluster, compiler| {
         run(cluster, &build(cluster, compiler, &program("cpp/plain_listed.cpp")), &[]);
     });
 }

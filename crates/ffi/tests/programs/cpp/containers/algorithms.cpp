@@ -139,11 +139,12 @@ static void what_outlives_its_section_owns_local_memory() {
   const Shared<Fleet<Ours>> shared;
   atomically([&] { shared->emplace_back(1), shared->emplace_back(2); });
   std::unique_ptr<Truck<Ours>> taken;
-  const auto take = [&] { taken.reset(new (std::nothrow) Truck<Ours>(std::move(shared->back()))); };
+  const auto take = [&] { taken.reset(new (std::nothrow) Truck<Ours>(std::move(shared->back()))), taken->aim(); };
   THROWS(int, atomically([&] { take(), throw 1; }));
   CHECK(taken->route.back() == 2 && *taken->bids.begin() == 3);
   restarted(take);
   CHECK(taken->crew.back() == 2 && taken->tolls.at(9) == 2 && taken->name.back() == 'c');
+  CHECK(taken->stop == &taken->route.back() && taken->driver == &taken->crew.back());
   std::vector<Truck<Ours>> kept;
   restarted([&] { kept.push_back(std::move(shared->front())), kept[0].aim(); });
   CHECK(*kept[0].stop == 1);

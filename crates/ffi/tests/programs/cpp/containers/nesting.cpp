@@ -196,6 +196,19 @@ static void no_raw_pointer_to_a_dropped_block_is_saved() {
   });
 }
 
+static void a_local_pointer_that_was_removed_is_not_refused() {
+  const Shared<std::pair<std::array<std::optional<long *>, 30>, holdfast::vector<long *>>> search;
+  auto &best = search->first;
+  auto &path = search->second;
+  long local = 0;
+  const auto older = std::make_unique<std::decay_t<decltype(best)>>();
+  older->back() = &local;
+  restarted([&] { best = *older, best.back().reset(), path.push_back(&local), path.pop_back(); });
+  CHECK(is_refused("own memory", [&] { path.push_back(&local), declined([&] { path.pop_back(); }); }));
+  CHECK(is_refused("own memory", [&] { path.push_back(&local), path.pop_back(), path.push_back(&local); }));
+  CHECK(is_refused("own memory", [&] { best = *older, declined([&] { best.back().reset(); }); }));
+}
+
 static void a_local_container_frees_no_node_of_the_space() {
   using Stops = std::forward_list<long, holdfast::allocator<long>>;
   const Shared<Stops> shared;
@@ -285,4 +298,4 @@ static void an_inner_section_gets_its_mode_or_is_refused() {
 MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(no_raw_pointer_to_a_dropped_block_is_saved),
      CASE(a_local_container_frees_no_node_of_the_space), CASE(no_exception_leaves_moved_elements_in_neither_place),
      CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused),
-     CASE(no_other_container_moves_nodes_across_in_silence))
+     CASE(a_local_pointer_that_was_removed_is_not_refused), CASE(no_other_container_moves_nodes_across_in_silence))
