@@ -26,6 +26,7 @@ extern "C" {
 // Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer.
 bool holdfast_plain_may_borrow(void *container) noexcept;
 // Tells the running section, if any, that the elements of a local container go to another. `to` is null if they go into the space.
+// `from` is null if `to` only loses its own.
 void holdfast_plain_before_move(void *to, const void *from) noexcept;
 }
 
@@ -44,6 +45,10 @@ class Placed : public Base {
   Placed(const Placed &) = default;
   // Were it not noexcept, a vector of these would copy them as it grows.
   Placed(Placed &&other) noexcept : Placed(static_cast<Base &&>(other)) {}
+
+  ~Placed() {
+    if (!is_in_space(this)) holdfast_plain_before_move(this, nullptr);
+  }
 
   // These are templates so that a list in braces matches none of them.
   template <class Other, std::enable_if_t<std::is_same_v<Other, Base>, int> = 0>
@@ -86,7 +91,10 @@ class Placed : public Base {
   }
 
   void swap(Placed &other) noexcept {
-    if (this->get_allocator() == other.get_allocator()) return Base::swap(other);
+    if (this->get_allocator() == other.get_allocator()) {
+      if (this->get_allocator() == Allocator()) note_swap(other);
+      return Base::swap(other);
+    }
     Placed aside(std::move(other));
     other = std::move(*this);
     *this = std::move(aside);
@@ -100,6 +108,13 @@ class Placed : public Base {
       if (is_in_space(std::addressof(source)) || source.get_allocator() != Allocator()) return;
     }
     if (!source.empty()) holdfast_plain_before_move(is_into_space ? nullptr : to, std::addressof(source));
+  }
+
+  void note_swap(Base &other) noexcept {
+    char aside = 0;
+    note_move<Base>(&aside, false, *this);
+    note_move(this, false, other);
+    if (!this->empty()) holdfast_plain_before_move(std::addressof(other), &aside);
   }
 
   Placed &take(Base &source) {

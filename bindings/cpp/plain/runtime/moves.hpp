@@ -17,15 +17,17 @@ class Moves {
   // A container's address in the body's frames, or the start of the try's block that has it. Null for all that is older than the try.
   using Place = const void *;
 
-  // Elements often go by way of a parameter or a temporary.
-  void note_local(Place to, Place from, bool is_from_frames) {
-    const Place origin = take_origin(from, is_from_frames);
-    if (to) origin_by_place_[to] = origin;
+  // Elements often go by way of a parameter or a temporary. In both of these, `place` is that of the container `from`.
+  void note_local(const void *to, const void *from, Place place, bool is_in_inner_section) {
+    const Place origin = take_origin(from, place);
+    if (!origin || is_in_inner_section) origin_by_container_[to] = origin;
+    else forget(to);
   }
-  void note_into_space(Place from, bool is_from_frames) {
-    count_by_source_[from] = ++count_;
-    count_by_source_[take_origin(from, is_from_frames)] = count_;
+  void note_into_space(const void *from, Place place) {
+    count_by_source_[place] = ++count_;
+    count_by_source_[take_origin(from, place)] = count_;
   }
+  void forget(const void *container) { origin_by_container_.erase(container); }
 
   // Of the moves into the space.
   std::uint64_t count() const { return count_; }
@@ -39,20 +41,16 @@ class Moves {
 
   void forget_freed(UndoLog &log) {
     erase_where(count_by_source_, [&](const auto &entry) { return log.was_freed(entry.first); });
-    erase_where(origin_by_place_, [&](const auto &entry) { return log.was_freed(entry.first) || log.was_freed(entry.second); });
+    erase_where(origin_by_container_, [&](const auto &entry) { return log.was_freed(entry.first) || log.was_freed(entry.second); });
   }
 
  private:
-  // A block may have further containers.
-  Place take_origin(Place from, bool is_from_frames) {
-    const auto known = origin_by_place_.find(from);
-    if (known == origin_by_place_.end()) return from;
-    const Place origin = known->second;
-    if (is_from_frames) origin_by_place_.erase(known);
-    return origin;
+  Place take_origin(const void *container, Place place) {
+    const auto known = origin_by_container_.extract(container);
+    return known ? known.mapped() : place;
   }
 
-  OwnMap<Place, Place> origin_by_place_;
+  OwnMap<const void *, Place> origin_by_container_;
   OwnMap<Place, std::uint64_t> count_by_source_;
   std::uint64_t count_ = 0;
 };

@@ -158,6 +158,10 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
   refuses([&](Locals &from) { book->add({std::move(from.name), {}}); });
   refuses([&](Locals &from) { book->orders.push_back(std::move(from.orders[0])); });
   refuses([&](Locals &from) {
+    Numbers batch{9};
+    batch.swap(from.numbers), book->last = std::move(batch);
+  });
+  refuses([&](Locals &from) {
     holdfast::vector<Order> batch;
     batch.push_back(std::move(from.orders[0])), batch.resize(9);
     book->orders = std::move(batch);
@@ -169,6 +173,14 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
   CHECK(older.are_whole());
   declined([&] { other = std::move(older.numbers), std::swap(other, older.numbers), book->add({"Rye", {1}}); });
   CHECK(older.are_whole() && book.copy().orders.empty());
+  // Only their neighbours and successors go into the space.
+  declined([&] {
+    std::vector<Numbers> lines;
+    lines.push_back(std::move(older.numbers)), lines.push_back({7});
+    book->last = std::move(lines.back());
+    std::optional<holdfast::string> name(std::move(older.name));
+    book->add({std::move(name.emplace("Larchmont")), {}});
+  });
 }
 
 static void no_raw_pointer_to_a_dropped_block_is_saved() {
