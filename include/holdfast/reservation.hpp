@@ -55,7 +55,7 @@ class Reservation {
     auto next = windows_.upper_bound(pages.end);
     const bool meets_window = next != windows_.begin() && std::prev(next)->second >= pages.start;
     if (meets_window && std::prev(next)->first <= pages.start && std::prev(next)->second >= pages.end) return true;
-    if (!meets_window && !windows_.empty() && totals_.windows >= most_windows && !bridge(pages, next)) return false;
+    if (!meets_window && windows_.size() >= windows_for_each && totals_.windows >= most_windows && !bridge(pages, next)) return false;
     if (!unprotect(pages)) return false;
     while (next != windows_.begin() && std::prev(next)->second >= pages.start) {
       pages = {std::min(pages.start, std::prev(next)->first), std::max(pages.end, std::prev(next)->second)};
@@ -85,6 +85,8 @@ class Reservation {
 
   // Each takes two of the 65,000 mappings that a process gets.
   static constexpr std::uint64_t most_windows = 8192;
+  // So that a small section does not pay for a wide one.
+  static constexpr std::size_t windows_for_each = 64;
 
   explicit Reservation(Span span) noexcept : span_(span) { totals_.len += span.end - span.start; }
 

@@ -80,14 +80,8 @@ void holdfast_plain_before_indexed_write(const void *base, const void *to) noexc
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
 
 // An *owner* is the pointer in a std::unique_ptr or a shared_ptr's count, or in a class of the program's that is like one. This comes before each function
-// that may change it. It also comes, with a count's address, before each that adds a reference to a shared_ptr's or weak_ptr's object or drops one.
-enum holdfast_plain_owner_event : std::size_t {
-  holdfast_plain_owner_made,
-  holdfast_plain_owner_changed,
-  holdfast_plain_owner_destroyed,
-  holdfast_plain_reference_added,
-  holdfast_plain_reference_dropped
-};
+// that may change it.
+enum holdfast_plain_owner_event : std::size_t { holdfast_plain_owner_made, holdfast_plain_owner_changed, holdfast_plain_owner_destroyed };
 void holdfast_plain_before_owner(const void *owner, holdfast_plain_owner_event event) noexcept;
 
 // These come before what cannot be undone, and stop the program with `what` in the message. The second lets a

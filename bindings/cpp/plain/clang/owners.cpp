@@ -30,9 +30,6 @@ std::vector<OwnerUse> owners_changed_by(const FunctionDecl &function) {
   std::vector<OwnerUse> uses;
   unsigned nth = 0;
   if (const auto *const method = dyn_cast<CXXMethodDecl>(&function); method && method->isInstance()) {
-    if (const auto change = policy::count_changed_by(method->getParent()->getNameAsString(), method->getNameAsString())) {
-      return {{nth, change->offset, change->event}};
-    }
     auto event = holdfast_plain_owner_changed;
     if (isa<CXXConstructorDecl>(method)) event = holdfast_plain_owner_made;
     if (isa<CXXDestructorDecl>(method)) event = holdfast_plain_owner_destroyed;

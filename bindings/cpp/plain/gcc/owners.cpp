@@ -53,22 +53,11 @@ void add_mark(tree object, std::size_t offset, holdfast_plain_owner_event event)
   gsi_insert_seq_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(cfun)), all);
 }
 
-std::optional<policy::CountChange> count_changed_by(tree function) {
-  const tree type = DECL_CONTEXT(function);
-  if (!DECL_NAME(function) || !type || TREE_CODE(type) != RECORD_TYPE || !TYPE_IDENTIFIER(type)) return std::nullopt;
-  return policy::count_changed_by(IDENTIFIER_POINTER(TYPE_IDENTIFIER(type)), IDENTIFIER_POINTER(DECL_NAME(function)));
-}
-
 }  // namespace
 
 void mark_owners(cgraph_node *function) {
   const tree decl = function->decl;
   if (!lang_GNU_CXX() || !DECL_ARGUMENTS(decl) || !function->get_fun()->cfg || gimple_in_ssa_p(function->get_fun())) return;
-  if (const auto change = count_changed_by(decl)) {
-    push_cfun(function->get_fun());
-    add_mark(DECL_ARGUMENTS(decl), change->offset, change->event);
-    pop_cfun();
-  }
   const bool is_member = TREE_CODE(TREE_TYPE(decl)) == METHOD_TYPE && !owners_in(TREE_TYPE(TREE_TYPE(DECL_ARGUMENTS(decl)))).empty();
   if (!is_member && !(DECL_NAME(decl) && id_equal(DECL_NAME(decl), "swap"))) return;
   push_cfun(function->get_fun());

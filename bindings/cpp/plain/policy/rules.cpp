@@ -26,17 +26,6 @@ std::vector<std::size_t> owners_in(const Class &type) {
   return {};
 }
 
-std::optional<CountChange> count_changed_by(const std::string &class_name, const std::string &method) {
-  // libstdc++'s ABI fixes these.
-  constexpr std::size_t uses = sizeof(void *), weak_uses = uses + sizeof(int);
-  if (class_name != "_Sp_counted_base") return std::nullopt;
-  if (method == "_M_add_ref_copy") return {{uses, holdfast_plain_reference_added}};
-  if (method == "_M_release") return {{uses, holdfast_plain_reference_dropped}};
-  if (method == "_M_weak_add_ref") return {{weak_uses, holdfast_plain_reference_added}};
-  if (method == "_M_weak_release") return {{weak_uses, holdfast_plain_reference_dropped}};
-  return std::nullopt;
-}
-
 std::string objection_to(const Options &options) {
   const std::string mixing = "plain pointers do not mix with ";
   if (!options.is_x86_64) return "plain pointers need x86-64";

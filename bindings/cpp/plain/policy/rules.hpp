@@ -1,11 +1,8 @@
 // What a section may do, whichever compiler builds it. A pass finds the facts, and these rules judge them.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
-
-#include "../abi.hpp"
 
 namespace holdfast::policy {
 
@@ -57,13 +54,6 @@ struct Class {
 };
 // Their offsets.
 std::vector<std::size_t> owners_in(const Class &type);
-
-struct CountChange {
-  // Of the count, from `this`.
-  std::size_t offset;
-  holdfast_plain_owner_event event;
-};
-std::optional<CountChange> count_changed_by(const std::string &class_name, const std::string &method);
 
 // ---- What stops the build. Each function returns the message, or an empty string. ----
 

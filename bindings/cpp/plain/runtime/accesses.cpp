@@ -201,7 +201,7 @@ void holdfast_plain_require_private(const void *at, const char *what) noexcept {
   Block &block = Block::current();
   if (is_shared(at)) refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
-  if (!block.is_private(at) && !block.admit_count_change(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
+  if (!block.is_private(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
 }
 
 void holdfast_plain_before_volatile(const void *at) noexcept {

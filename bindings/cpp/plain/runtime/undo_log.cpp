@@ -184,7 +184,6 @@ void UndoLog::undo() {
           "another thread, which has written to it too"});
   }
   written_.put_back();
-  references_.drop_all();
   for (auto action = actions_.rbegin(); action != actions_.rend(); ++action) {
     if (action->on_undo) action->on_undo(action->argument);
   }
@@ -195,7 +194,6 @@ void UndoLog::clear() {
   actions_.clear();
   written_.clear();
   longest_ = {};
-  references_ = {};
   bytes_until_sweep_ = least_bytes_between_sweeps;
   clear_indexes();
 }

@@ -5,7 +5,6 @@
 #include <cstdint>
 
 #include "own_heap.hpp"
-#include "references.hpp"
 #include "written_pages.hpp"
 
 namespace holdfast::plain {
@@ -67,7 +66,6 @@ class UndoLog {
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action);
-  References &references() { return references_; }
 
   bool was_allocated(const void *at, std::size_t len);
   // The start of the block that has it, if the try has allocated that. Otherwise null.
@@ -102,7 +100,6 @@ class UndoLog {
   OwnVector<Action> actions_;
   WrittenPages written_;
   LongestBlocks longest_;
-  References references_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions.
   Ranges allocated_, long_blocks_, freed_;

@@ -421,6 +421,18 @@ static void a_kept_blocks_address_in_a_structs_numbers() {
   CHECK(!is_pointer_saved);
 }
 
+static void a_leaked_blocks_stale_address() {
+  Note *const note = in_space<Note>();
+  const bool is_note_refused = is_refused("own memory", [=] {
+    atomically([=] {
+      Note local{};
+      const char *const stale = new char[40 << 20];
+      copy_bytes(local.text + 96, &stale, sizeof stale), assign(note, local);
+    });
+  });
+  CHECK(!is_note_refused);
+}
+
 // The first try of a section that has read `*bait` loses.
 static bool has_lost;
 HOLDFAST_PURE static void lose_once(long *bait) {
@@ -445,7 +457,7 @@ static void a_pure_function_reads_what_a_failed_try_wrote() {
   CHECK(was_refused || !is_a_failed_try_kept);
 }
 
-MAIN(CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
+MAIN(CASE(a_leaked_blocks_stale_address), CASE(a_pointer_that_is_saved_as_bytes), CASE(a_pure_function_reads_what_a_failed_try_wrote),
      CASE(a_new_blocks_address_in_a_structs_array), CASE(a_kept_blocks_address_in_a_structs_numbers),
      CASE(a_block_in_another_kind_of_section), CASE(a_pointer_to_the_processs_own_memory), CASE(one_in_an_array_that_is_copied),
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),

@@ -30,14 +30,6 @@ fn string_streams_work_whatever_the_compiler_inlines() {
     });
 }
 
-#[test]
-fn older_shared_pointers_and_exception_pointers_keep_their_counts() {
-    for_each(&["-O0", "-O2", "-Os -flto -static-libstdc++"], &["-O0", "-O2"], |cluster, compiler| {
-        let compiler = format!("{compiler} {FORCE_RESTARTS}");
-        run(cluster, &build(cluster, &compiler, &program("cpp/plain_references.cpp")), &[]);
-    });
-}
-
 fn build_output(cluster: &Cluster, compiler: &str) -> PathBuf {
     build(cluster, &format!("{compiler} -Wl,--wrap=hf_finish"), &program("cpp/plain_output.cpp"))
 }

@@ -199,6 +199,9 @@ fn a_local_pointer_that_is_copied_as_bytes_is_not_saved() {
     known_issue("local-pointers-in-space", "!is_pointer_saved", || {
         run(&cluster, &binary, &["a_pointer_that_is_saved_as_bytes"]);
     });
+    known_issue("leak-refuses-note", "!is_note_refused", || {
+        run(&cluster, &binary, &["a_leaked_blocks_stale_address"]);
+    });
     known_issue("typed-copy-hides-pointer", "!is_pointer_saved", || {
         run(&cluster, &binary, &["a_kept_blocks_address_in_a_structs_numbers"]);
     });
