@@ -77,7 +77,7 @@ def is_any_slice_live() -> bool:
 def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object, *, is_exchange: bool) -> None:
     """`value` now lies from `start` to `end`, which is a field or some elements of `owner`.
 
-    `is_exchange`: it is another span, which replaces one that it fills, even if it was stored through that.
+    `is_exchange`: it is another span in the space, which replaces one that it fills, even if stored through that.
     """
     for neighbours in _groups_near(attempt, start, end):
         for extent, occupant in list(neighbours.items()):

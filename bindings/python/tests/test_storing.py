@@ -220,7 +220,7 @@ def run_on_slots(space, code, others):
         live = list(section.new_span(Job, others))
         names = {"a": make(section, Slot), "n": make(section, i64), "record": holdfast.record, "live": live}
         names["a"][:], names["n"][:] = [slot_of(nth) for nth in range(4)], range(4)
-        exec(code, names)
+        exec(code, names | {"copy": holdfast.copy})
 
     yield lambda: space.run(body, lambda section, of: section.create(Array[of], 4))
     yield lambda: space.run(body, lambda section, of: section.new_span(of, 4))
@@ -247,6 +247,8 @@ def run_on_slots(space, code, others):
         "n[0], n[1:] = n[3], n[:3]",
         "x = n[:2]; x[:], n[2:] = n[2:], n[:2]",
         "x = n[:2]; x[:], n[2:] = list(n[2:]), n[:2]",
+        "x = n[:2]; x[:], n[2:] = copy(n[2:]), n[:2]",
+        "a[0].hours, a[1].hours = copy(a[1].hours), a[0].hours",
         "x = n[:1]; x[0], n[1:] = n[3], n[:3]",
         "a[0].hours[:], a[1].hours[:] = a[1].hours, a[0].hours",
         "n[:2], n[2:] = range(2, 4), n[:2]",
@@ -273,6 +275,8 @@ def test_no_form_of_swap_or_rotation_loses_a_value(space, code, others):
         "x = a[:2]; a[0].job.id = 9; x[1:][:] = [a[0]]; a[2:] = x",
         "x = a[:2]; a[0].job.id = 9; a[1].job = a[0].job; a[2] = a[3]; a[2:] = x",
         "x = a[0].hours; x[:] = [9, 9]; a[3].hours = x; a[3].job.id = a[3].hours[1]",
+        "x = a[0].hours; a[1].hours[1] = 9; x[:] = copy(a[1].hours); a[3].hours = x; a[3].job.id = a[3].hours[1]",
+        "x = n[:2]; n[2] = 9; x[:] = copy(n[1:3]); n[2:] = x; a[3].job.id = n[3]",
     ],
 )
 def test_an_object_that_was_only_changed_can_be_stored(space, code):
