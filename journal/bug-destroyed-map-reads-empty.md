@@ -7,6 +7,7 @@ Found by a model testing the connectors. A destroyed map read as empty, and took
 **Fix.** An operation that finds a bucket or a front all zero asks the heap whether the collection's block is live. That is one line, which only freeing the block changes. A small queue gets impossible counts before it is freed.
 A small array gets zeros, and a read of an array that finds only zeros asks likewise. Writes, and C's `hf_array_locate`, see no bytes, so they ask once in each try.
 That question is dropped while its home is out of reach, or the elements at the other homes would wait for it (`an_arrays_other_elements_are_used_while_its_first_home_is_lost`).
+Nor does `hf_array_locate` ask once the try is over. At first it did, and a model reading the change found it refused after a commit (`an_element_is_located_after_the_commit`).
 
 | other option | why not |
 |---|---|
@@ -14,7 +15,7 @@ That question is dropped while its home is out of reach, or the elements at the 
 | Mark the buckets after the free | The homes would keep the freed pages. |
 
 **Cost.** One more line to read, perhaps at another home, for a bucket or a shard that has never had an entry, and for an array. A small array shares that line with its neighbours in the heap, so their allocation is a conflict.
-A write that used to wait for nothing now takes a round trip for each array whose line is not cached. A model reading the change measured 5 s in place of 0.05 s for one element in each of 40,000 arrays. In Rust, `section.store(array.at(i)?, ..)` does not ask.
+A write that used to wait for nothing now takes [a round trip for each array](bug-many-arrays-crawl.md) whose line is not cached.
 
 **What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block (freed-memory-is-read).
 With the handles that programs have stored, no check can see that: destroy an array and create one of the same size, and the two handles have the same 32 bytes. The test shows it.

@@ -114,7 +114,12 @@ pub unsafe extern "C" fn hf_array_locate(
         let addr = cleared(addr, "addr", 0)?;
         let array = given(collection)?;
         let found = raw::array::locate(array, element_len, start, count)?;
-        raw::array::expect_live(section, array).await.map(|()| *addr = found.0)
+        // A try that is over can ask the heap nothing, and can use no element either.
+        if section.check().is_ok() {
+            raw::array::expect_live(section, array).await?;
+        }
+        *addr = found.0;
+        Ok(())
     };
     // SAFETY: see the crate's rule.
     unsafe { operate(section, locate) }

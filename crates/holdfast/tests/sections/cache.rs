@@ -1,7 +1,7 @@
 //! The page cache saves messages, and never shows an old or a mixed state.
 
 use holdfast::Options;
-use holdfast::collections::Map;
+use holdfast::collections::{Array, Map};
 
 use super::*;
 
@@ -202,9 +202,7 @@ fn round_trips_of_many_frees(from_try: u32) -> u32 {
     };
     let mut blocks: Vec<Addr> = space.run(allocate).unwrap();
     blocks.sort();
-    let mut options = Options::default();
-    options.cache_mib = 0;
-    let other = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    let other = attach_without_cache(&cluster);
     let mut round_trips = 0;
     let free_all = |section: &mut Section| {
         if section.tries() < from_try {
@@ -216,4 +214,31 @@ fn round_trips_of_many_frees(from_try: u32) -> u32 {
     };
     other.run(free_all).unwrap();
     round_trips
+}
+
+/// The arrays lie apart, and the process that writes has no cache, so that nothing comes early by chance.
+#[test]
+fn writes_to_many_arrays_share_their_round_trips() {
+    const ARRAYS: u32 = 200;
+    // A write asks no home that seems lost, as one may on a crowded machine.
+    let cluster = Cluster::start_with(3, HOMES, |layout| layout.timing.failover_ms = 1000);
+    let create =
+        |section: &mut Section| (0..ARRAYS).map(|_| Array::create(section, STRIPE as usize)).collect();
+    let arrays: Vec<Array<u8>> = attach(&cluster).run(create).unwrap();
+    let mut round_trips = 0;
+    let set_all = |section: &mut Section| {
+        let set = arrays.iter().try_for_each(|array| array.set(section, 0, &5));
+        round_trips += section.footprint().round_trips;
+        set
+    };
+    attach_without_cache(&cluster).run(set_all).unwrap();
+    holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
+        assert!(round_trips <= ARRAYS / 10, "{round_trips} round trips for {ARRAYS} arrays")
+    });
+}
+
+fn attach_without_cache(cluster: &Cluster) -> Space {
+    let mut options = Options::default();
+    options.cache_mib = 0;
+    Space::attach_with(cluster.cluster_file(), options).unwrap()
 }

@@ -83,6 +83,15 @@ static void a_missing_key_is_not_an_empty_value() {
   });
 }
 
+static void an_element_is_located_after_the_commit() {
+  const auto array = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
+  const auto last = ours().run([=](Section &section) { return array.at(section, 2); });
+  Section ended(ours());
+  ended.commit();
+  CHECK(array.at(ended, 2) == last);
+  THROWS(holdfast::Invalid, array.at(ended, 3));
+}
+
 static void misuse_throws() {
   const auto gone = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
   ours().run([=](Section &section) { gone.set(section, 0, 7), gone.destroy(section); });
@@ -96,4 +105,5 @@ static void misuse_throws() {
   }));
 }
 
-MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value), CASE(misuse_throws))
+MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value),
+     CASE(an_element_is_located_after_the_commit), CASE(misuse_throws))
