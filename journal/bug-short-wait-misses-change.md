@@ -7,7 +7,7 @@
 **Cause.** The timeout passed before any home had answered, and silence counted as no change.
 
 **Fix.** Before a wait says "unchanged", it *looks*: it confirms the try's reads at a new stamp. The look lasts until each home has answered, through a failover or across a narrow link. After the timeout, but at least 5 s, it fails as `Unavailable`.
-A home that has stayed out of reach for a second is left out until it is back, since nobody can know what it holds. Its change wakes a later wait.
+A home that has stayed out of reach for a second is left out until it is back, since nobody can know what it holds. Its change wakes a later wait, and until then the answer can be [wrong](bug-lost-home-says-unchanged.md).
 
 **Tried first.** A look before each wait, with a second for all. It flooded a narrow link, since the next began before the last had crossed. Beside a lost home it kept a polling try from hearing the others.
 So for a while only a try's first wait looked, and only at up to 1,024 pages.

@@ -107,7 +107,7 @@ impl Input {
         match self {
             Input::Terminal(reads) => ensure!(
                 !reads.as_ref().is_some_and(Reads::are_seen),
-                "what it has read from the terminal cannot be read again. Give it a file instead"
+                "what it may have read from the terminal cannot be read again. Give it a file or /dev/null instead"
             ),
             Input::File(file, start) => {
                 // With a position of its own, which no surviving child of the last copy can move.

@@ -281,7 +281,8 @@ impl AsyncSection {
 
     /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. If it did,
     /// the try has failed with a conflict, so [`Space::run`] runs the body again. It may also wake for a change nearby,
-    /// or for a failover.
+    /// or for a failover. Before it returns false it asks each home that is not lost, which takes two round trips more, or
+    /// up to 2 s to find one lost. It misses a change at a lost home: `lost-home-says-unchanged` in KNOWN_ISSUES.md.
     pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
         if let Some(run) = &mut self.in_executor {
             let failure = run.workspace.decline();

@@ -84,6 +84,14 @@ fn with_a_key_that_may_write_that_one_ends_and_still_cannot_write() {
 }
 
 #[test]
+fn and_it_commits_with_what_it_has_read() {
+    let (_cluster, space) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| Ok::<_, Error>((roam(section, &space)?, section.tries() as u8));
+    let (word, tries) = space.run_read_only(body).unwrap();
+    assert_eq!(word.to_le_bytes(), [tries + u8::from(tries > 3); 8], "with claims it reads the latest");
+}
+
+#[test]
 fn a_reader_that_has_turned_to_claims_does_not_keep_losing_to_its_own_thread() {
     let (_cluster, space) = start_with_little_room_for_versions();
     let body = |section: &mut Section| {
@@ -116,6 +124,27 @@ fn the_shortest_wait_sees_a_change_that_was_made_before_it() {
 #[test]
 fn so_does_a_trys_second_one() {
     assert_short_wait_sees_change(1);
+}
+
+#[test]
+fn a_wait_that_hears_from_no_home_does_not_say_unchanged() {
+    let mut cluster = Cluster::create(1, 1, |layout| layout.timing.fence_ms = 60_000);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let (writer, reader) = (attach(&cluster), attach_read_only(&cluster));
+    writer.set_timeout(Duration::from_secs(60));
+    let mut section = reader.begin().unwrap();
+    while get(&mut section, at(0)).is_err() {
+        section.retry().unwrap();
+    }
+    set(&writer, at(0), 1);
+    cluster.pause(0);
+    let waited = section.wait_for_change(Duration::from_millis(500));
+    cluster.resume(0);
+    // The node may answer before the signal has stopped it.
+    holdfast_known::known_race("lost-home-says-unchanged", "it has changed", || {
+        assert_ne!(waited, Ok(false), "it has changed")
+    });
 }
 
 fn assert_short_wait_sees_change(earlier_waits: usize) {
