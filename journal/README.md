@@ -172,18 +172,20 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [backup-outrun](bug-backup-outrun.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
 [checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
 [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
-[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
-[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
-[executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [first-element-reads-all](bug-first-element-reads-all.md),
-[first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [full-snapshot-stops-reads](bug-full-snapshot-stops-reads.md),
+[detached-terminal-torn](bug-detached-terminal-torn.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
+[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
+[exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md),
+[fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md),
+[finish-fences-reader](bug-finish-fences-reader.md), [first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md),
+[full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [full-snapshot-stops-reads](bug-full-snapshot-stops-reads.md),
 [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
 [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
 [late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
-[late-stamp-costs-try](bug-late-stamp-costs-try.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
-[load-causes-failover](bug-load-causes-failover.md), [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md),
+[late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md),
+[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [loads-take-turns](bug-loads-take-turns.md),
+[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[lossy-program](bug-lossy-program.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[many-arrays-crawl](bug-many-arrays-crawl.md), [missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md),
 [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
 [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
 [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
@@ -319,12 +321,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
 [started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
-[tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
-[thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
-[trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
-[twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-blank-ends-advice](bug-two-blank-ends-advice.md),
-[two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md), [two-old-disks](bug-two-old-disks.md),
-[two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md),
+[tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md),
+[test-became-its-own-executor](bug-test-became-its-own-executor.md), [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md),
+[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md),
+[twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md),
+[two-blank-ends-advice](bug-two-blank-ends-advice.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md),
+[two-old-disks](bug-two-old-disks.md), [two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md),
 [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md),
 [unchecked-between-steps](bug-unchecked-between-steps.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
 [unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md),
