@@ -172,24 +172,24 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [backup-outrun](bug-backup-outrun.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
 [checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
 [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
-[detached-terminal-torn](bug-detached-terminal-torn.md), [differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
-[erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md),
-[exception-drops-moved-data](bug-exception-drops-moved-data.md), [executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md),
-[fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md),
-[finish-fences-reader](bug-finish-fences-reader.md), [first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md),
-[full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [full-snapshot-stops-reads](bug-full-snapshot-stops-reads.md),
-[half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
-[late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-link-cold-windows](bug-late-link-cold-windows.md),
-[late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md),
-[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [loads-take-turns](bug-loads-take-turns.md),
-[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
-[lossy-program](bug-lossy-program.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
-[many-arrays-crawl](bug-many-arrays-crawl.md), [missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md),
-[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
-[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
-[open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
-[outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
+[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
+[executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [fenced-too-often](bug-fenced-too-often.md),
+[few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [finish-fences-reader](bug-finish-fences-reader.md),
+[first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md),
+[full-snapshot-stops-reads](bug-full-snapshot-stops-reads.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
+[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
+[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md),
+[late-link-cold-windows](bug-late-link-cold-windows.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
+[loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
+[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [missed-revocation](bug-missed-revocation.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
+[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
+[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
+[others-typing-stops-restart](bug-others-typing-stops-restart.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [plain-section-aborts](bug-plain-section-aborts.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
 [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md),
 [pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md),
@@ -295,10 +295,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
 [reference-fields](bug-reference-fields.md), [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
 [removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
-[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [repair-before-comparison](bug-repair-before-comparison.md),
-[repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md),
-[replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md), [reset-stream-aborts](bug-reset-stream-aborts.md),
-[resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
+[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [renamed-during-start](bug-renamed-during-start.md),
+[repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md),
+[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
+[reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
 [restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
 [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
 [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),

@@ -11,5 +11,4 @@
 | A restarted copy 0 got only the rest of what was typed, and the run exited with 0. | A terminal passed for an input that can be read again. | The run watches for reads, and after one it fails instead of restarting. | the case `terminal-input-torn` |
 | Under `up`, `rotate --finish` refused after a `remove`. | Nobody told the removed node to read the operator's file again. | Its peers do. | `a_removed_node_that_runs_on_follows_a_rotation` |
 
-**What is left.** The shell's reads cannot be told from the copy's: see [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md) and [detached-terminal-torn](bug-detached-terminal-torn.md).
-The first fix took them for the copy's under `setsid`, as a model reading it found: the case `others-typing-stops-restart`.
+**What is left.** The shell's reads cannot be told from the copy's: see [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md) and [others-typing-stops-restart](bug-others-typing-stops-restart.md).

@@ -38,12 +38,24 @@ const PORTS_PER_JOB: usize = 40;
 /// Also records that the cluster is about to be written to.
 pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
     let dir = &args.dir;
+    let owner = Owner::of(dir)?;
+    // A start goes by the folder's name, so its record could end up in another folder than its nodes.
+    let check_name = || {
+        let is_same = Owner::of(dir).is_ok_and(|it| it == owner);
+        ensure!(is_same, "{} was renamed while the run was starting. Start it again", dir.display());
+        Ok(())
+    };
+    let begin = |last: Option<&Record>, cluster: &Cluster, marks: &Marks, continues| {
+        check_name()?;
+        let record = Record::begin(dir, last, &cluster.location, marks, continues)?;
+        check_name().map(|()| record)
+    };
     delete_unfinished(site, dir)?;
     let Some(mut last) = Record::load(dir)? else {
         record::check_unused(dir)?;
         let marks = Marks::draw("", &[]);
         let cluster = found(args, site, &marks, None, args.from.as_deref(), stop)?;
-        let record = Record::begin(dir, None, &cluster.location, &marks, false)?;
+        let record = begin(None, &cluster, &marks, false)?;
         return Ok((cluster, record));
     };
     let mut file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
@@ -80,7 +92,7 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         }
     };
     let continues = args.from.is_none();
-    let record = Record::begin(dir, Some(&last), &cluster.location, &marks, continues)?;
+    let record = begin(Some(&last), &cluster, &marks, continues)?;
     if continues && cluster.location.name != last.cluster.name {
         let machines = if relation == Relation::Same { machines_of(&file) } else { BTreeSet::new() };
         delete(site, dir, &marks, &last.cluster, &machines);

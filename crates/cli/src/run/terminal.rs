@@ -37,7 +37,8 @@ impl Reads {
     }
 }
 
+/// Also if the terminal does not control this process, since then nothing keeps the copy from reading.
 fn is_in_foreground() -> bool {
     // SAFETY: neither call has conditions.
-    unsafe { libc::tcgetpgrp(stdin().as_raw_fd()) == libc::getpgrp() }
+    unsafe { [-1, libc::getpgrp()].contains(&libc::tcgetpgrp(stdin().as_raw_fd())) }
 }
