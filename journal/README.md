@@ -184,25 +184,25 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
 [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
 [lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
-[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
-[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
-[others-typing-stops-restart](bug-others-typing-stops-restart.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
-[plain-section-aborts](bug-plain-section-aborts.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
-[program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md),
-[pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md),
-[refound-from-first-file](bug-refound-from-first-file.md), [rename-hides-key](bug-rename-hides-key.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md),
-[slow-body-holds-others](bug-slow-body-holds-others.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
-[slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stalled-link-tail](bug-stalled-link-tail.md),
-[starved-leader](bug-starved-leader.md), [stolen-job-refused](bug-stolen-job-refused.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
-[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md),
-[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
-[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md), [up-keeps-its-ports](bug-up-keeps-its-ports.md),
-[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
+[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md),
+[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-typing-stops-restart](bug-others-typing-stops-restart.md),
+[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
+[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
+[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
+[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
+[rename-hides-key](bug-rename-hides-key.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
+[round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
+[slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md),
+[snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
+[stolen-job-refused](bug-stolen-job-refused.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
+[twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
+[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
+[unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md),
+[up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
 [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
@@ -270,24 +270,23 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
 [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
 [lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md),
-[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md),
-[marker-stalls-all](bug-marker-stalls-all.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md),
-[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md),
-[mount-not-followed](bug-mount-not-followed.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
-[narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md),
-[new-dir-not-flushed](bug-new-dir-not-flushed.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md),
-[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
-[old-collections-refused](bug-old-collections-refused.md), [one-key-no-roles](bug-one-key-no-roles.md), [order-about-no-page](bug-order-about-no-page.md),
-[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
-[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
-[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md), [owner-moved-out](bug-owner-moved-out.md),
-[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [peek-leaves-hole](bug-peek-leaves-hole.md),
-[plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [plugin-has-other-section](bug-plugin-has-other-section.md),
-[plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
-[poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
-[procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
-[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
+[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
+[map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md), [marker-stalls-all](bug-marker-stalls-all.md),
+[merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
+[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md), [mount-not-followed](bug-mount-not-followed.md),
+[move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md),
+[narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md), [new-dir-not-flushed](bug-new-dir-not-flushed.md),
+[no-room-stays-behind](bug-no-room-stays-behind.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md), [null-root-keeps-room](bug-null-root-keeps-room.md),
+[null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
+[one-key-no-roles](bug-one-key-no-roles.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
+[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
+[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
+[owner-moved-out](bug-owner-moved-out.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
+[peek-leaves-hole](bug-peek-leaves-hole.md), [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md),
+[plugin-has-other-section](bug-plugin-has-other-section.md), [plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md),
+[pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md),
+[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
+[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
 [py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
 [py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
 [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),

@@ -12,3 +12,6 @@ A first try that frees in two runs of the same 4 MiB prefetches all their entrie
 **Cost.** Such a retry can lose to a neighbour's allocation, where a claim would have made that one wait.
 
 **Test.** `cache::so_do_the_many_frees_of_a_retry` counts the round trips of 200 frees, in a second and a fifth try. It demands one for four, which would fit 80,000 into 2 s on a quick network.
+
+**What is open.** A section that has lost eight times is as slow as before: `and_those_of_a_section_that_has_lost_very_often` is expected to fail. So is a try that has once waited 0.6 s for a prefetch, since it makes no more.
+That failed the passing tests in 3 of 63 runs on a machine with eight times more work than cores.

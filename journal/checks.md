@@ -832,8 +832,11 @@ All testers and readers were models that had written none of the code.
 |---|---|---|---|---|---|---|
 | Three testers of 0.2.0, for just under an hour each | 3 | 11 | 2 | 7 | 10 | |
 | Five readers of the fixes, for 10 to 20 minutes each | 4 | 7 | 9 | 4 | 5 | 19 of 29 |
+| Three testers of `b8e7331c`, for just over an hour each | 6 | 7 | 7 | 2 | 5 | at least 9 of 27 |
+| Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
 
-Only finds with a case are counted. They are not running out. Nobody has yet read the fixes of the second row's finds. Those of `force`, `upgrade --finish` and the old checkpoints were read, but not tried.
+Only finds with a case are counted. They are not running out. Nobody has read the fixes of the last row's finds in C++, Python and the library, nor that of `renamed-during-start`.
+Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
 [The record against each promise](../bench/results/checks/2027-01-09-record.md) is of `b8e7331c`. It reached all but two of the 149, and 33 only in part.
 
 ### The judges
@@ -852,10 +855,8 @@ On `57d207e5`, with seeds 1240001 to 1240005 and a less crowded machine, all fiv
 |---|---|---|
 | `Slowest`, `crowd.rs`, `demand_commit`, `nor_is_it_left_in_doubt_there`, `calls_beside_sections_keep_the_bound_through_slow_cells`, chaos's walls | As above. Twelve passing cases left an expected failure. | stricter |
 | `so_does_one_that_waits_longer_for_its_core` | It fails under the mended measure, and is marked as `limping-seeds`. | an open bug; its cause was not checked |
-| `a_busy_link_that_stalls_holds_up_nobody_for_long` | It takes 107 ms against 100, and is marked as `stalled-link-tail`, with a ceiling of 150. | **rejected:** the test was right, and no fix was tried |
-| `programs_go_round_a_closed_port` | It fails now and then under the narrower excuse, and is marked as `walled-program-slows-others`. | not read |
-| `this_release_cannot_read_a_log_of_the_next_level` | It makes more commits first. Once, the root's level had refused the node before it read the home's entry. | not read |
-| `a_restore_that_gives_up_does_not_open_the_cluster` | It lets the paused restore's writes land before it measures. Once they seem to have passed for its rival's. | not read |
+| `this_release_cannot_read_a_log_of_the_next_level` | It makes more commits first. Once, the root's level had refused the node before it read the home's entry. | accepted |
+| `a_restore_that_gives_up_does_not_open_the_cluster`, `a_backup_that_wakes_late_…`, `Stepped`, the case `force-outruns-repair` | Their staging waits for conditions, and not for times. | accepted |
 | `a_quick_link_has_the_whole_window_after_six_steps` | A quick link is 1 GB a second, not 100 MB. | **weaker,** as a cost of the fix |
 | The planted bug `TwinRecovers` | It removes two guards. | accepted, but it no longer shows that the first alone is needed |
 | `a_narrow_link_gets_what_it_carries_in_a_fifth_of_the_timeout` | Now `a_link_that_narrows_gets_…` and `no_step_fills_a_link_of_50_mbit_…`. It demanded the steps that stalled others. | accepted |
@@ -870,3 +871,20 @@ On `57d207e5`, with seeds 1240001 to 1240005 and a less crowded machine, all fiv
 | `a_layout_costs_no_round_trip_and_another_languages_only_once`, `every_compiler_finds_the_same_layouts` | Another baseline; one more name. | as strict; stricter |
 | The tests of `letters-overtake-output`, `show-misses-keys`, `cut-start-leaves-disks` and `alloc-beside-a-late-home` | They must pass. | stricter |
 | `the_known_issues_are_the_tests_that_are_expected_to_fail`; level 1's golden files | It sees more kinds of mark; their bytes are unchanged. | accepted |
+| The expected failures of bugs that were fixed after `b8e7331c` | They must pass. Where a part is left, a new test has the mark. | stricter |
+| `test_a_swap_with_one_record_loses_no_struct` | Now `test_no_form_of_swap_or_rotation_loses_a_value`, which demands a refusal. | accepted |
+| `test_fields.py` | More kinds and ways; it reads the bytes directly. | as strict |
+| The cases `live-copy-put-back`, `restart-repeats-input`, `up-renamed-while-running` and `stop-at-start-exits-1` | Replaced by [four tests with no race](bug-live-copy-put-back.md). | stricter |
+| The case `restart-beside-full-disk` | Now `the_others_may_restart_beside_a_disk_that_has_long_been_full`. | stricter, but only in the simulator |
+| The case `half-lost-never-saves` | It attaches with rank 0's key, and demands status 76 and the last commit. | accepted |
+| `slow_sections_are_sent_one_at_a_time` | Now `a_narrow_link_never_gets_a_whole_mebibyte_at_once`. | as strict |
+| `short_waits_on_a_narrow_link_…` | Its 50 waits may take longer, since each is now confirmed. The 4 s stand. | accepted |
+| `calls_allocate_and_free_without_leaking_or_sharing_a_block` | Its guard against a hang is for each 2,000 calls. On slow disks, steady progress took 124 s. | accepted, though **looser** in time |
+| `programs_are_refused_before_a_node_runs_out_of_files` | An attach that times out is tried again, and the writes have 60 s. | accepted, though **looser** in time |
+| `run/folders.rs`, `run/saving.rs`, `script-hides-failure`, `script-undoes-down`; `readers.rs` | A shared set-up; other clusters. | accepted |
+
+A reader rejected two changes, which were undone: a longer failover time for `many_frees_share_their_round_trips`, and a controlling terminal for `terminal-input-torn`.
+
+### Other checks
+The audit's `tangle` held on `3435baee`, with seed 8860308 and the fresh 1509377. A thousand nodes [came back from a power loss](../bench/README.md#many-nodes-on-one-machine) on `2b78f332`.
+Three tests of the commands failed once each with 32 tests on four cores, and their messages were lost: `programs_are_refused_before_…`, `a_restore_that_waited_…` and `what_a_restore_read_…`.

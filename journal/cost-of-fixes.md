@@ -112,7 +112,13 @@ The main job, as `bench/box --seconds 12`, in turn on one machine of 32 cores th
 | `34c91f82` | 40,629; 41,919; 47,520; 47,681 | 46, 42, 42, 44 |
 | `1e0375ff` | 57,395; 41,160; 40,745; 39,137 | 45, 39, 47, 48 |
 
-The median is 8% lower and the mean the same. The runs spread too widely to show or rule out a cost of that size.
+The median is 8% lower and the mean the same. The runs spread too widely to show or rule out a cost of that size. After further fixes, five more pairs had a median that was 5% higher, and the same CPU time:
 
-Other costs, from single runs on a crowded machine: a read-only `->` takes 13 ns and not 6.5, `run` pipes 1.0 GB a second and not 3.4, and Python's `Map.update` of 50,000 padded records takes 1 s and not 0.1.
+| | sections a second | p99, ms |
+|---|---|---|
+| `34c91f82` | 43,934; 41,853; 50,393; 47,675; 31,710 | 46, 39, 38, 43, 151 |
+| `a9849572` | 56,704; 48,518; 42,412; 45,992; 44,292 | 44, 36, 42, 51, 48 |
+
+Other costs, from single runs on a crowded machine: a read-only `->` takes 4 to 6 ns and not 3.5, and `run` pipes 1.0 GB a second and not 3.4. Python takes about 10 µs more for each struct that it reads from an array or stores whole.
+[Writes to many arrays](bug-many-arrays-crawl.md) are far slower.
 Backups, restores and loads keep less under way on links below 1 GB a second. Their speed was not measured.

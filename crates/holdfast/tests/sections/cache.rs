@@ -190,13 +190,19 @@ fn so_do_the_many_frees_of_a_retry() {
     }
 }
 
+#[test]
+fn and_those_of_a_section_that_has_lost_very_often() {
+    let round_trips = round_trips_of_many_frees(12);
+    holdfast_known::known_issue("many-frees-are-slow", "round trips for", || {
+        assert!(round_trips <= FREES / 4, "{round_trips} round trips for {FREES} frees")
+    });
+}
+
 const FREES: u32 = 200;
 
 fn round_trips_of_many_frees(from_try: u32) -> u32 {
     const APART: u32 = (STRIPE / PAGE) as u32;
-    // A try stops prefetching once that has taken three failovers' time, as it may on a crowded machine.
-    let cluster = Cluster::start_with(3, HOMES, |layout| layout.timing.failover_ms = 1000);
-    let space = attach(&cluster);
+    let (cluster, space) = start();
     let allocate = |section: &mut Section| {
         (0..FREES * APART).map(|_| section.alloc(PAGE as usize, Addr::NULL)).collect()
     };
