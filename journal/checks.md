@@ -886,5 +886,8 @@ On `57d207e5`, with seeds 1240001 to 1240005 and a less crowded machine, all fiv
 A reader rejected two changes, which were undone: a longer failover time for `many_frees_share_their_round_trips`, and a controlling terminal for `terminal-input-torn`.
 
 ### Other checks
+30,000 fresh seeds from 1500000000 ran on `2b78f332`, in 16 modes: 13,000 plain, 5,000 with calls, 3,000 with cells alone, and only 200 with `--limps`. None lost data or answered wrongly.
+One failed on time: in seed 1500100910 of `--calls`, a call took 2.13 s beside a machine that was cut off. It was not traced.
+
 The audit's `tangle` held on `3435baee`, with seed 8860308 and the fresh 1509377. A thousand nodes [came back from a power loss](../bench/README.md#many-nodes-on-one-machine) on `2b78f332`.
 Three tests of the commands failed once each with 32 tests on four cores, and their messages were lost: `programs_are_refused_before_…`, `a_restore_that_waited_…` and `what_a_restore_read_…`.
