@@ -28,8 +28,10 @@ pub struct Setting {
 
 impl Setting {
     /// Takes it from a view of this version. Versions go back if every directory is put back, and the news must still count as later.
+    ///
+    /// The first sight counts as a change too, since release 0.2 may have seen a withdrawal and kept no record.
     pub fn follow(&mut self, is_on: bool, view_version: u64) {
-        if is_on != self.is_on {
+        if is_on != self.is_on || *self == Setting::default() {
             *self = Setting { view_version: view_version.max(self.view_version + 1), is_on };
         }
     }

@@ -5,6 +5,8 @@ use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{SECOND, Setup};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::note::Note;
+use holdfast_wire::trust::Setting;
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
@@ -241,16 +243,20 @@ fn a_copy_from_before_the_promise_makes_no_majority() {
     assert_serves(&mut world, 2);
 }
 
+fn withdraw_and_write_without(world: &mut World, writer: Peer, behind: NodeId) {
+    world.kill(Peer::Node(behind), Death::PowerLoss);
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::TrustDisks(false)]);
+    world.run_for(2 * SECOND);
+    write(world, writer, X, 2);
+}
+
 /// Node 0's directory goes back to before the withdrawal, which node 2 has missed. Its marker stays.
 #[test]
 fn nor_does_a_copy_from_before_the_withdrawal() {
     let (mut world, a) = stage_trusting(3);
     let (old, mut note) = (world.drive(0).disk.copy(), world.note(0).clone());
-    world.kill(Peer::Node(2), Death::PowerLoss);
-    let view = world.view().unwrap().clone();
-    world.order(&view, vec![Step::TrustDisks(false)]);
-    world.run_for(2 * SECOND);
-    write(&mut world, a, X, 2);
+    withdraw_and_write_without(&mut world, a, 2);
     lose_all_power(&mut world);
     note.learn_from(world.note(0));
     put_disk(&mut world, 0, old);
@@ -263,6 +269,31 @@ fn nor_does_a_copy_from_before_the_withdrawal() {
     set(&mut world, true);
     lose_all_power(&mut world);
     start_all_but(&mut world, 1);
+    assert_serves(&mut world, 2);
+}
+
+/// The nodes ran a release that keeps no setting until after the withdrawal.
+#[test]
+fn nor_does_one_whose_node_was_upgraded_since() {
+    let (mut world, a) = stage_trusting(5);
+    let [upgraded, dark, behind] = members_of_x(&world);
+    let old = world.drive(upgraded).disk.copy();
+    withdraw_and_write_without(&mut world, a, behind);
+    let upgrade = |world: &mut World, node| {
+        world.set_note(node, Note { trust: Setting::default(), ..world.note(node).clone() });
+        world.start(node);
+        world.run_for(2 * SECOND);
+    };
+    world.kill(Peer::Node(upgraded), Death::Killed);
+    upgrade(&mut world, upgraded);
+    world.kill(Peer::Node(dark), Death::PowerLoss);
+    upgrade(&mut world, behind);
+    let marker = world.note(upgraded).clone();
+    put_disk(&mut world, upgraded, old);
+    world.set_note(upgraded, marker);
+    world.start(upgraded);
+    world.run_for(3 * SECOND);
+    world.start(dark);
     assert_serves(&mut world, 2);
 }
 

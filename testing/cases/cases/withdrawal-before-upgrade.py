@@ -1,0 +1,40 @@
+"""Under 0.2.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
+the time of trust, while the third is dark. That is one old disk, so the write must not be lost. In the control it keeps its own disk."""
+from lab import *
+
+
+def start(cluster: Cluster, node: int) -> None:
+    cluster.start(node)
+    need(within(60, lambda: node in cluster.status()["root"]["caught_up"]), "a node did not join the root")
+
+
+def main(turn: int) -> None:
+    use(second_release())
+    cluster = Cluster(5, homes=1).found()
+    need(cluster.command("trust-disks on").returncode == 0 and cluster.put([0], 1) == "HF_OK", "the new cluster did not serve")
+    old, dark, behind = cluster.status()["homes"][0]["replicas"]
+    cluster.kill(old, by=signal.SIGTERM)
+    shell(f"cp -a {cluster.dir(old)} copy")
+    cluster.start(old)
+    need(cluster.is_healthy(60), "the node did not come back")
+    cluster.kill(behind)
+    cluster.command("trust-disks off", 10)  # It waits for the node that is down.
+    need(not cluster.status()["trusts_disks"] and cluster.put([0], 2) == "HF_OK", "trust was not withdrawn")
+    use(PROJECT)
+    cluster.kill(old, by=signal.SIGTERM)
+    start(cluster, old)
+    cluster.kill(dark)
+    start(cluster, behind)
+    cluster.kill(old, by=signal.SIGTERM)
+    if FAULT:
+        shell(f"rm -r {cluster.dir(old)}/* && cp -a copy/. {cluster.dir(old)}")
+    start(cluster, old)
+    words = cluster.get([0])
+    promise(words in ([2], None), f"2 was committed, and a program reads {words}")
+    cluster.start(dark)
+    cluster.is_healthy(10)
+    # A disk that has forgotten that its node stood for election is waited for.
+    if within(60, lambda: (status := cluster.status())["healthy"] or (status["awaited"] == [old] and "doubted")) == "doubted":
+        cluster.command(f"give-up --id {old} --accept-loss")
+    words = cluster.is_healthy(60) and cluster.get([0])
+    promise(words == [2], f"2 was committed, and with every node back a program reads {words}")
