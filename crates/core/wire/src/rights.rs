@@ -58,6 +58,7 @@ fn may_speak_for_another(reader: Peer, message: &Message, view: &View) -> bool {
     let Some(holder) = view.computes.get(&epoch) else { return epoch >= view.next_epoch };
     // The names that release 0.2 gives say nothing of the key.
     let has_other_key = view.level.written >= Level::SECOND
+        && epoch > view.last_early_reader
         && matches!(reader, Peer::Compute(name) if process_of(name) != process_of(holder.peer));
     has_other_key || Peer::Compute(holder.peer).role() != Role::ReadOnly
 }
@@ -115,5 +116,35 @@ fn rank_at_root(request: &RootRequest) -> Rank {
         // It puts off repairs. A node's key may send it too, though it dials as a command.
         Replaying { .. } => Rank::Operator,
         Report(_) | Gathered(_) => Rank::Node,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Layout, NodeInfo};
+    use crate::message::{Beat, decode, encode};
+    use crate::view::{Change, ComputeView};
+
+    #[test]
+    fn only_a_reader_that_joined_at_level_2_is_known_by_its_key() {
+        let node = NodeInfo { address: "db0:7000".into(), domain: String::new() };
+        let mut view = View::initial(&Layout::new(vec![node], 1, 1, 1 << 20));
+        let [holder, other] = [1, 2].map(|process| Role::ReadOnly.mark(process));
+        let joined = |peer| Change::Joined(ComputeView { peer, name: String::new() }, Purpose::Backup);
+        let raised = Change::Raised(Level::SECOND);
+        for change in [joined(Role::Program.mark(1)), joined(holder), raised.clone(), joined(holder), raised]
+        {
+            view.apply(&change);
+        }
+        let mut stored = Vec::new();
+        encode(&view, &mut stored);
+        let view: View = decode(&stored).unwrap().0;
+        let may_beat = |name, epoch| {
+            let beat = RootRequest::Beat(Beat { epoch, ..Beat::default() });
+            Peer::Compute(name).may_send(&Message::ToRoot(beat), &view)
+        };
+        assert_eq!([1, 2, 3].map(|epoch| may_beat(holder, epoch)), [false, true, true]);
+        assert_eq!([1, 2, 3].map(|epoch| may_beat(other, epoch)), [false, true, false]);
     }
 }

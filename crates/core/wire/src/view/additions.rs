@@ -21,19 +21,23 @@ const HAS_ADDITIONS: u64 = u64::MAX;
 enum Addition {
     Level(InForce),
     ClosedAt(Epoch),
+    LastEarlyReader(Epoch),
 }
 
 impl View {
     /// Each is left out while it has its default value.
     fn additions(&self) -> Vec<Addition> {
         let level = (self.level != InForce::default()).then_some(Addition::Level(self.level));
-        [level, self.closed_at.map(Addition::ClosedAt)].into_iter().flatten().collect()
+        let reader =
+            (self.last_early_reader > 0).then_some(Addition::LastEarlyReader(self.last_early_reader));
+        [level, self.closed_at.map(Addition::ClosedAt), reader].into_iter().flatten().collect()
     }
 
     fn take_addition(&mut self, addition: Addition) {
         match addition {
             Addition::Level(level) => self.level = level,
             Addition::ClosedAt(epoch) => self.closed_at = Some(epoch),
+            Addition::LastEarlyReader(epoch) => self.last_early_reader = epoch,
         }
     }
 }

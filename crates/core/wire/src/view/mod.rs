@@ -20,9 +20,10 @@ use self::forcing::Forcing;
 use self::orders::{Duty, Order};
 use self::restores::Purpose;
 use crate::identity::{History, ProcessId, Registration, generation};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer, Position, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
 use crate::levels::{InForce, Level};
+use crate::role::Role;
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
 
@@ -168,6 +169,9 @@ pub struct View {
     /// Set while the cluster is closed to writers: what `next_epoch` was at the [order](orders::Step::Close).
     #[serde(skip)]
     pub closed_at: Option<Epoch>,
+    /// The last epoch of a read-only key that was live when level 2 began, or 0. Up to it, a name need not show its key.
+    #[serde(skip)]
+    pub last_early_reader: Epoch,
 }
 
 /// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
@@ -340,6 +344,7 @@ impl View {
             next_epoch: 1,
             level: InForce::default(),
             closed_at: None,
+            last_early_reader: 0,
         }
     }
 
@@ -406,6 +411,14 @@ impl View {
     /// The latest live epoch of the compute node with this name.
     pub fn epoch_of(&self, peer: u64) -> Option<Epoch> {
         self.computes.iter().rfind(|(_, compute)| compute.peer == peer).map(|(&epoch, _)| epoch)
+    }
+
+    fn raise(&mut self, level: Level) {
+        if self.level.written < Level::SECOND && level >= Level::SECOND {
+            let last = self.computes.iter().rfind(|(_, it)| Peer::Compute(it.peer).role() == Role::ReadOnly);
+            self.last_early_reader = last.map_or(0, |(&epoch, _)| epoch);
+        }
+        self.level.written = self.level.written.max(level);
     }
 
     /// Never falls.
@@ -479,7 +492,7 @@ impl View {
                     self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
-            &Change::Raised(level) => self.level.written = self.level.written.max(level),
+            &Change::Raised(level) => self.raise(level),
             Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {
