@@ -11,8 +11,8 @@ use std::io::{self, ErrorKind};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use holdfast_wire::Peer;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::{Peer, Role};
 use mio::Registry;
 
 use super::{Endpoint, EndpointError, Key};
@@ -140,19 +140,25 @@ impl Endpoint {
     pub(super) fn has_room_for_link(&self, hello: &Hello) -> bool {
         matches!(hello.from, Peer::Node(_))
             || self.is_linked(hello.from)
-            || self.has_place_for_compute(hello.is_command)
+            || self.has_place_for_compute(hello.from, hello.is_command)
     }
 
     /// A third of the connections is kept from programs: for commands, for the other nodes, and for newcomers to say who they are.
-    pub(super) fn has_place_for_compute(&self, is_command: bool) -> bool {
+    ///
+    /// Read-only keys leave a quarter of the programs' places to writers, and half of the commands' to the operator.
+    pub(super) fn has_place_for_compute(&self, peer: Peer, is_command: bool) -> bool {
         let Some(door) = &self.door else { return true };
-        let for_commands = if is_command { door.max_connections.div_ceil(24) } else { 0 };
-        let most = door.max_connections * 2 / 3 + for_commands;
-        if self.connections.len() <= most {
-            return true;
-        }
-        let computes = self.routes.iter().filter(|(peer, _)| matches!(peer, Peer::Compute(_)));
-        computes.map(|(_, route)| 1 + route.hedges.len()).sum::<usize>() < most
+        let is_reader = |peer: Peer| peer.role() == Role::ReadOnly;
+        let one_in = if is_reader(peer) { 48 } else { 24 };
+        let for_commands = if is_command { door.max_connections.div_ceil(one_in) } else { 0 };
+        let fits = |places: usize, counts: fn(Peer) -> bool| {
+            let most = places + for_commands;
+            let routes = self.routes.iter().filter(|(peer, _)| counts(**peer));
+            self.connections.len() <= most || routes.map(|(_, it)| 1 + it.hedges.len()).sum::<usize>() < most
+        };
+        let places = door.max_connections * 2 / 3;
+        fits(places, |it| matches!(it, Peer::Compute(_)))
+            && (!is_reader(peer) || fits(places * 3 / 4, is_reader))
     }
 
     /// The stranger has gone, or has become a link.

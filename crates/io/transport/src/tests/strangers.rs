@@ -126,8 +126,8 @@ fn a_strangers_first_message_is_not_answered_however_often_it_comes() {
     });
 }
 
-#[test]
-fn read_only_programs_leave_room_for_one_that_writes() {
+/// After as many programs with one read-only key as the node has places for programs.
+fn is_let_in_after_a_flood_of_readers(role: holdfast_wire::Role) -> bool {
     let cluster = cluster(1);
     let mut node = Process::node(&cluster, 0);
     node.endpoint.set_max_connections(48);
@@ -140,9 +140,18 @@ fn read_only_programs_leave_room_for_one_that_writes() {
         program
     };
     let read_only = cluster.grant(&[holdfast_wire::Role::ReadOnly]).unwrap();
-    let _readers = Vec::from_iter((0..32).map(|_| dial(&read_only)));
-    let writer = dial(&cluster);
-    holdfast_known::known_issue("reader-floods", "it is refused", || {
-        assert!(writer.endpoint.is_linked(Peer::Node(0)), "it is refused");
-    });
+    let readers = Vec::from_iter((0..32).map(|_| dial(&read_only)));
+    assert!(readers[..24].iter().all(|it| it.endpoint.is_linked(Peer::Node(0))));
+    dial(&cluster.grant(&[role]).unwrap()).endpoint.is_linked(Peer::Node(0))
+}
+
+#[test]
+fn read_only_programs_leave_room_for_one_that_writes() {
+    assert!(is_let_in_after_a_flood_of_readers(holdfast_wire::Role::Program));
+}
+
+#[test]
+fn and_for_one_with_another_read_only_key() {
+    let is_let_in = is_let_in_after_a_flood_of_readers(holdfast_wire::Role::ReadOnly);
+    holdfast_known::known_issue("reader-floods", "it is refused", || assert!(is_let_in, "it is refused"));
 }
