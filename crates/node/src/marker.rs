@@ -3,16 +3,19 @@
 //! Nodes whose volumes did not mount look just like new ones, and would found a second, empty cluster. So once the cluster is
 //! founded, each keeps a copy of its note outside its directory. The copy also tells an old directory of later nodes and members.
 //!
-//! It has the [tenures](crate::tenure) too, which tell a directory that its node has left.
+//! It has the [tenures](crate::tenure) too, which tell a directory that its node has left, and the revoked keys.
 //!
 //! A start line may change, and lose sight of the marker. So there is a [`Fallback`] in a place that no line names.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 use std::{env, fs, io};
 
 use holdfast_wire::identity::Kinship;
+use holdfast_wire::keys::KeyId;
 use holdfast_wire::note::Note;
 
 use crate::note::{Noted, read, write};
@@ -101,6 +104,17 @@ impl Markers {
     /// Adds the tenures of the directory at `path`, for the next [`Markers::follow`] to write.
     pub fn record(&mut self, tenures: &Tenures, path: &str) {
         add_tenures(&mut self.shared, tenures, path);
+    }
+
+    pub fn revoked(&self) -> BTreeSet<KeyId> {
+        self.kept.iter().flat_map(|it| it.kept.revoked.iter().copied()).collect()
+    }
+
+    /// Adds these keys, for the next [`Markers::follow`] to write.
+    pub fn revoke(&mut self, ids: &BTreeSet<KeyId>) {
+        for Marker { kept, .. } in self.kept.iter_mut().filter(|it| !ids.is_subset(&it.kept.revoked)) {
+            Arc::make_mut(&mut kept.revoked).extend(ids);
+        }
     }
 
     /// Has them written once the cluster is founded. It never waits.

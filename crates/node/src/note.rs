@@ -2,6 +2,7 @@
 //!
 //! It has a copy. A damaged note cannot be mended before the root has a leader, and that election may depend on it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use holdfast_storage::DirHandle;
+use holdfast_wire::keys::KeyId;
 use holdfast_wire::message;
 use holdfast_wire::note::Note;
 use rustix::fs::OFlags;
@@ -28,11 +30,14 @@ pub struct Noted {
     pub tenures: Tenures,
     /// For the operator: where the last of those began, or in a note, where it was written.
     pub last_path: String,
+    /// In a marker: the revoked keys. They are shared, so that a round need not compare them.
+    #[serde(skip)]
+    pub revoked: Arc<BTreeSet<KeyId>>,
 }
 
 impl Noted {
     fn stored(&self) -> impl Serialize {
-        (self, self.note.trust)
+        (self, self.note.trust, &*self.revoked)
     }
 }
 
@@ -136,7 +141,8 @@ pub fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
 fn parse(bytes: &[u8]) -> Option<Noted> {
     // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
     let padded = [checked_body(bytes)?, &[0; 64]].concat();
-    let (mut noted, trust): (Noted, _) = message::decode(&padded).ok()?.0;
+    let (mut noted, trust, revoked): (Noted, _, _) = message::decode(&padded).ok()?.0;
+    noted.revoked = Arc::new(revoked);
     noted.note.trust = trust;
     Some(noted)
 }

@@ -1,10 +1,12 @@
 //! Keeps the note and the markers in step with the node, and tells the node what they hold.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Instant;
 
 use holdfast_server::node::Node;
 use holdfast_wire::Now;
+use holdfast_wire::keys::KeyId;
 use holdfast_wire::tenure::{ByGroup, Tenancy};
 
 use crate::marker::{Markers, Progress};
@@ -66,6 +68,13 @@ impl Records {
     /// Whether the directory held the node's note when it was last followed.
     pub fn is_noted(&self) -> bool {
         self.is_noted
+    }
+
+    /// For the markers. The directory has a [file of its own](crate::revoked) for them.
+    pub fn note_revoked(&mut self, ids: &BTreeSet<KeyId>) {
+        if let Some(markers) = &mut self.markers {
+            markers.revoke(ids);
+        }
     }
 
     pub fn follow(&mut self, node: &mut Node, now: Now) {

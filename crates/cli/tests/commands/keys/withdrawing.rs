@@ -54,12 +54,14 @@ fn a_revoked_key_is_refused_at_once_and_by_nodes_that_return_with_old_or_empty_d
         granted.wait_healthy();
         granted.nodes.remove(&1);
         fs::remove_dir_all(granted.cluster.dir(1)).unwrap();
+        granted.cluster.delete_marker(1);
         granted.start_node(1);
         granted.wait_healthy();
     });
     // Each by itself, so that it has only its disk to go by.
     for node in 0..3 {
         granted.nodes.clear();
+        _ = fs::remove_file(granted.cluster.marker(node));
         granted.start_node(node);
         assert_refused_by(&leaked, node);
     }
@@ -198,4 +200,21 @@ fn a_node_that_missed_a_revocation_refuses_the_key_while_it_is_alone() {
     holdfast_known::known_issue("missed-revocation", "accepts the key", || {
         assert_refused_by(&granted.file("leaked"), 2)
     });
+}
+
+#[test]
+fn a_revocation_outlasts_its_loss_from_every_directory() {
+    let mut granted = Granted::start(3, 1);
+    granted.run(&format!("revoke {}", granted.grant("program", "leaked")));
+    let leaked = granted.file("leaked");
+    let id = leaked.keys()[0].id.0.to_le_bytes();
+    let is_marked =
+        |node| fs::read(granted.cluster.marker(node)).is_ok_and(|it| it.windows(8).any(|it| it == id));
+    eventually("the markers have it", || (0..3).all(is_marked));
+    granted.nodes.clear();
+    (0..3).for_each(|node| fs::remove_file(granted.cluster.dir(node).join("revoked")).unwrap());
+    for node in 0..3 {
+        granted.start_node(node);
+        assert_refused_by(&leaked, node);
+    }
 }
