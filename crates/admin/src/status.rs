@@ -70,6 +70,9 @@ pub struct Status {
     pub stuck: Vec<NodeId>,
     /// The nodes that have been unable to work for longer than the time to repair, and are still wanted for some home.
     pub unreplaced: Vec<NodeId>,
+    /// Some node runs in another directory than the one that it last served from.
+    #[serde(skip)]
+    pub has_former_directory: bool,
     /// How the advice names the cluster file.
     #[serde(skip)]
     pub file_name: String,
@@ -345,6 +348,8 @@ impl Status {
                 .filter(|&node| survey.downtime_of(node) > layout.timing.repair())
                 .filter(|node| survey.view.homes.iter().any(|home| home.wanted.contains(node)))
                 .collect(),
+            has_former_directory: (survey.statuses().flat_map(|it| &it.setbacks))
+                .any(|it| it.1 == Setback::OtherDirectory),
             file_name: "FILE".into(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             holdups: Holdup::all(survey),

@@ -12,6 +12,10 @@ const MAX_ROWS: usize = 8;
 const RECENT_MS: u64 = 120_000;
 /// The last of a space is left in gaps that few blocks fit.
 const FULL_PERCENT: u64 = 99;
+const FORMER_DIRECTORIES: &str =
+    "  Start each node in the directory that it last served from. That loses nothing.
+  If you mean to give up all later commits, see \"Going back to snapshots\" in docs/operations/failures.md.
+";
 
 impl Status {
     /// One line: a word in capitals, a colon, and what it means.
@@ -166,6 +170,9 @@ impl Status {
             format!("holdfast node --cluster {file} --id {id} --dir DIR")
         };
         self.write_halts(f, most)?;
+        if self.has_former_directory && self.groups().any(|(_, group)| group.state == GroupState::Lost) {
+            writeln!(f, "{FORMER_DIRECTORIES}")?;
+        }
         if !self.unresolved.is_empty() {
             let (nodes, ids) = (plural(self.unresolved.len(), "node"), ids(&self.unresolved));
             writeln!(f, "  This machine cannot look up {nodes} {ids}, which may well be running.")?;
