@@ -4,9 +4,10 @@ from typing import Annotated
 
 import numpy as np
 import pytest
+from programs.sample import Job
 
 import holdfast
-from holdfast import Array, Cell, Map, Ptr, Queue, ShardedQueue, Span, Struct, f32, f64, i8, i32, i64, u8, u128
+from holdfast import Array, Cell, Map, Ptr, Queue, ShardedQueue, Span, Struct, f64, i8, i32, i64, u8, u128
 
 
 class Point(Struct):
@@ -14,12 +15,8 @@ class Point(Struct):
     y: i32
 
 
-class Sample(Struct):
-    small: i8
+class Sample(Job):
     huge: u128
-    ratio: f32
-    is_late: bool
-    label: Annotated[bytes, 5]
     corners: Annotated[Span[Point], 2]
     grid: Annotated[Span[Annotated[Span[u8], 3]], 2]
     total: Ptr[Cell[i64]]
@@ -29,7 +26,7 @@ class Sample(Struct):
 
 def test_fields_read_back_by_the_stored_layout_alone(space, name):
     def write(section):
-        sample = section.new(Sample(small=-128, huge=1 << 100, ratio=0.5, is_late=True, label=b"ab"))
+        sample = section.new(Sample(rank=-128, huge=1 << 100, ratio=0.5, is_late=True, code=b"ab"))
         sample.corners = [Point(x=1, y=2), {"y": 4}]
         sample.corners[-1].x = 3
         sample.grid[1] = b"\x01\x02\x03"
@@ -42,8 +39,8 @@ def test_fields_read_back_by_the_stored_layout_alone(space, name):
 
     def read(section):
         sample = section.root(name)
-        assert (sample.small, sample.huge, sample.ratio, sample.is_late) == (-128, 1 << 100, 0.5, True)
-        assert (sample.label, sample.total.value, sample.count) == (b"ab", 10, -2)
+        assert (sample.rank, sample.huge, sample.ratio, sample.is_late) == (-128, 1 << 100, 0.5, True)
+        assert (sample.code, sample.total.value, sample.count) == (b"ab", 10, -2)
         assert [(corner.x, corner.y) for corner in sample.corners] == [(1, 2), (3, 4)]
         assert sample.others["self"] == sample == section.at(section.roots()[name], Sample)
         return holdfast.record(sample)
@@ -51,20 +48,20 @@ def test_fields_read_back_by_the_stored_layout_alone(space, name):
     space.run(write)
     record = space.run_read_only(read)
     assert record["grid"].tolist() == [[0, 0, 0], [1, 2, 3]]
-    assert (record["label"], record["is_late"], record["corners"]["y"].tolist()) == (b"ab", True, [2, 4])
+    assert (record["code"], record["is_late"], record["corners"]["y"].tolist()) == (b"ab", True, [2, 4])
 
 
 @pytest.mark.parametrize(
     ("field", "value", "error"),
     [
-        ("small", 128, OverflowError),
+        ("rank", 128, OverflowError),
         ("huge", -1, OverflowError),
-        ("small", 1.5, TypeError),
+        ("rank", 1.5, TypeError),
         ("ratio", 1e39, OverflowError),
         ("ratio", "1", TypeError),
         ("is_late", 2, OverflowError),
-        ("label", b"too long", ValueError),
-        ("label", 3, TypeError),
+        ("code", b"too long", ValueError),
+        ("code", 3, TypeError),
         ("corners", [Point(x=1)], ValueError),
         ("corners", [Point(x=1), {"z": 1}], TypeError),
         ("corners", [Point(x=1), Sample()], TypeError),
@@ -74,7 +71,7 @@ def test_fields_read_back_by_the_stored_layout_alone(space, name):
         ("total", 4096, TypeError),
         ("total", Point(), TypeError),
         ("others", {}, TypeError),
-        ("smal", 1, AttributeError),
+        ("ran", 1, AttributeError),
     ],
 )
 def test_a_value_that_does_not_fit_is_refused_and_writes_nothing(space, field, value, error):
@@ -107,12 +104,12 @@ def test_pointers_handles_and_roots_keep_their_types(space, name):
 
 def test_objects_are_compared_by_address_and_copies_by_their_fields(space):
     def body(section):
-        one, other = section.new(Sample(small=1)), section.new(Sample(small=1))
+        one, other = section.new(Sample(rank=1)), section.new(Sample(rank=1))
         section.write(holdfast.address(other) + 1, b"padding")
-        assert one != other and holdfast.copy(one) == holdfast.copy(other) != Sample(small=2)
+        assert one != other and holdfast.copy(one) == holdfast.copy(other) != Sample(rank=2)
         assert one.grid == [[0, 0, 0], b"\0\0\0"]
         with pytest.raises(TypeError, match="by its address"):
-            assert one == Sample(small=1)
+            assert one == Sample(rank=1)
 
     space.run(body)
 
