@@ -12,8 +12,8 @@ Those are the cases in which a list's element or slice would have kept its old c
 | Copy at each read | It fetches every struct whole. |
 | Store a marked object's old bytes | A program that means the place, as in NumPy, would get a wrong answer instead. |
 | Mark only for objects and lists, and search at most 100 live objects | That was the first fix. A model reading it lost structs by records, dicts, fields of replaced structs, and rotations of slices. A model testing the clients found that it also refused a span that had only been filled (py-filled-span-refused). The live objects are now indexed by size and address. |
-| Spare every slice that encloses the one stored through | A model reading that lost half an array by `front[:], n[3:] = n[3:], n[:3]` (py-equal-slice-loses-half). A slice now knows which it was cut from, and a span that another fills counts as replaced. |
-| Count a `holdfast.copy` as such a span | A model reading that found a right program refused, which filled a span from a copy and then stored it (py-span-from-copy-refused). A copy now counts as a list does. |
+| Spare every slice that encloses the one stored through | A model reading that lost half an array by `front[:], n[3:] = n[3:], n[:3]` (py-equal-slice-loses-half). A slice now knows which it was cut from. |
+| Count a span that another fills as replaced | It [refused right programs](bug-py-span-from-span-refused.md), first where a `holdfast.copy` had filled it (py-span-from-copy-refused). |
 
 **Cost.** About 10 µs for each struct that is read from an array or stored whole, on a busy machine. Some stores that were meant as in NumPy are refused, and must read the object again.
 

@@ -36,8 +36,7 @@ def _note_stored(owner: Extent, place: Stored, of: Type, value: Any) -> None:
         return
     names = value.dtype.names if isinstance(value, np.void) else value if isinstance(value, Mapping) else None
     if of.kind != "struct" or names is None or len(names) == len(of.fields):
-        is_exchange = isinstance(value, Object) and isinstance(value._hf_place, Stored) and of.nesting == owner.nesting
-        note_replaced(place.attempt, owner, place.addr, place.addr + of.size, value, is_exchange=is_exchange)
+        note_replaced(place.attempt, owner, place.addr, place.addr + of.size, value)
         return
     # To name only some fields is to set each of them.
     whole = Extent(place.addr, place.addr + of.size, of.nesting)

@@ -74,15 +74,11 @@ def is_any_slice_live() -> bool:
     return bool(_index.slices)
 
 
-def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object, *, is_exchange: bool) -> None:
-    """`value` now lies from `start` to `end`, which is a field or some elements of `owner`.
-
-    `is_exchange`: it is another span in the space, which replaces one that it fills, even if stored through that.
-    """
+def note_replaced(attempt: Try, owner: Extent, start: int, end: int, value: object) -> None:
+    """`value` now lies from `start` to `end`, which is a field or some elements of `owner`."""
     for neighbours in _groups_near(attempt, start, end):
         for extent, occupant in list(neighbours.items()):
-            is_filled = is_exchange and extent[:3] == (start, end, owner.nesting)
-            if max(start, extent.start) >= min(end, extent.end) or (extent.contains(owner) and not is_filled):
+            if max(start, extent.start) >= min(end, extent.end) or extent.contains(owner):
                 continue
             if value is None or occupant.record is not value:
                 occupant.is_replaced = True

@@ -250,7 +250,6 @@ def run_on_slots(space, code, others):
         "x = n[:2]; x[:], n[2:] = copy(n[2:]), n[:2]",
         "a[0].hours, a[1].hours = copy(a[1].hours), a[0].hours",
         "x = n[:1]; x[0], n[1:] = n[3], n[:3]",
-        "a[0].hours[:], a[1].hours[:] = a[1].hours, a[0].hours",
         "n[:2], n[2:] = range(2, 4), n[:2]",
         "a[0].hours[:], a[1].hours[:] = a[1].hours[:], a[0].hours[:]",
     ],
@@ -282,6 +281,29 @@ def test_no_form_of_swap_or_rotation_loses_a_value(space, code, others):
 def test_an_object_that_was_only_changed_can_be_stored(space, code):
     for run in run_on_slots(space, code + "; assert a[3].job.id == 9", 300):
         run()
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x[:] = y; z[:] = x",
+        "x[:] = y; rows[2] = x",
+        "rows[0][:] = y; z[:] = x",
+        "z[:] = x; x[:] = y; y[:] = z",
+        "z[:] = x; z[0] = 9; x[:] = z",
+        "part = z[:1]; part[:] = x[1:]; y[:1] = part; z[:1] = part",
+        "x[:], y[:] = y, copy(x)",
+        "rows[0][:], rows[1][:] = rows[1], rows[0]",
+    ],
+)
+def test_spans_fill_each_other_as_lists_and_numpy_arrays_do(space, code):
+    def outcome(rows, copy):
+        rows[:] = [[1, 2], [3, 4], [5, 6]]
+        exec(code, dict(zip("xyz", rows, strict=True), rows=rows, copy=copy))
+        return [list(row) for row in rows]
+
+    stored = space.run(lambda section: outcome(section.new_span(Annotated[Span[i64], 2], 3), holdfast.copy))
+    assert stored == outcome([], list) == outcome(np.zeros((3, 2), int), np.copy)
 
 
 def test_an_update_encodes_padded_records_together(space, monkeypatch):
