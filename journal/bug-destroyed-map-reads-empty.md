@@ -15,7 +15,7 @@ Nor does `hf_array_locate` ask once the try is over. At first it did, and a mode
 | Mark the buckets after the free | The homes would keep the freed pages. |
 
 **Cost.** One more line to read, perhaps at another home, for a bucket or a shard that has never had an entry, and for an array. A small array shares that line with its neighbours in the heap, so their allocation is a conflict.
-A write that used to wait for nothing now takes [a round trip for each array](bug-many-arrays-crawl.md) whose line is not cached.
+That is [a round trip for each array](bug-many-arrays-crawl.md) whose line is not cached, in a read-only try and for a writing one's first eight.
 
 **What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block (freed-memory-is-read).
 With the handles that programs have stored, no check can see that: destroy an array and create one of the same size, and the two handles have the same 32 bytes. The test shows it.

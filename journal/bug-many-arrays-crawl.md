@@ -1,14 +1,19 @@
-# many-arrays-crawl: a section's first write to each array waits for a round trip (open)
+# many-arrays-crawl: a section waited for a round trip at each array (open for read-only ones)
 
 **Found by.** A model reading the [check for destroyed arrays](bug-destroyed-map-reads-empty.md), which brought it.
 
-**How it shows.** A section that sets one element in each of 40,000 arrays takes 5 s, where it took 0.05 s. With 150,000 it takes 29 s. It still commits.
+**How it showed.** A section that set one element in each of 40,000 arrays took 5 s, where it had taken 0.05 s. With 150,000 it took 29 s. It still committed.
 
-**Cause.** A write sees none of the array's bytes, so it asks the heap whether the array is live. Unless that line is cached, it waits for a home.
-In C and C++ it is `hf_array_locate` that waits, so a prefetch of the elements does not help. In Rust, `section.store(array.at(i)?, ..)` does not ask.
+**Cause.** A write sees none of the array's bytes, so it asks the heap whether the array is live. So do a read that finds only zeros, and `hf_array_locate`. Unless that line was cached, each waited for a home.
 
-**Why it is open.** No fix was tried. Without the check, a write to a destroyed array would commit with no error.
-All written arrays could be checked together before the commit. That would move the error to another call, and must tell a write before the try's own `destroy` from one after it.
-It would not serve C and C++, where reads get their addresses by the same call.
+**Fix.** A writing try asks its first eight questions at once. It asks the rest together, 1,024 in a round trip: before it commits, before it waits for a change, and before its body's own error is believed.
+Meanwhile the try may change the answers itself, but each such step also gives the answer. A block that it frees was live. One that it allocates was free, so that allocation fails the try, or the late write would land in the new block.
 
-**Test.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, and is expected to fail.
+**Cost.** After those eight, the error comes from the commit, the wait or the allocation, and a read before that gives zeros. Nothing of the try is saved. Each array still adds a line to what the try reads.
+In two runs on three cores, 40,000 arrays took 0.13 to 0.14 s, and 150,000 took 0.44 to 0.66 s. Unchecked stores took 0.04 to 0.06 s for either.
+
+**What stays.** A read-only try asks at once. That costs it a round trip for each array whose line it lacks, even after a prefetch of the elements. In Rust it takes elements that are zero.
+Its reads are believed with no commit, so a later question would let a destroyed array pass for zeros. At the end of a long body, the snapshot may also be too old to ask. No fix was built for it.
+
+**Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, and `so_is_one_among_many_that_are_live` tries each ending on a destroyed one.
+`cache::so_do_read_only_reads_of_their_zeros` is expected to fail.

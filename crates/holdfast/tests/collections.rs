@@ -372,6 +372,36 @@ fn a_destroyed_array_is_refused() {
     }
 }
 
+/// A try asks about its later arrays only when it ends, and may free and allocate before that.
+#[test]
+fn so_is_one_among_many_that_are_live() {
+    type Ending<'a> = &'a dyn Fn(&mut Section) -> Result<()>;
+    let (_cluster, space) = start();
+    let others: Vec<Array<u64>> = run(&space, |section| (0..20).map(|_| Array::create(section, 1)).collect());
+    let use_others = |section: &mut Section| others.iter().try_for_each(|other| other.set(section, 0, &1));
+    for len in [1, 511, 1000, 100_000] {
+        let array = run(&space, |section| Array::<u64>::create(section, len));
+        let set = |section: &mut Section| use_others(section).and_then(|()| array.set(section, len - 1, &7));
+        let set_and_destroy = |section: &mut Section| set(section).and_then(|()| array.destroy(section));
+        expect_destroyed(&space, &|section| set_and_destroy(section).and_then(|()| set(section)));
+        run(&space, set_and_destroy);
+
+        let get = |section: &mut Section| use_others(section).and_then(|()| array.get(section, 0).map(drop));
+        expect_destroyed(&space, &set);
+        expect_destroyed(&space, &get);
+        expect_destroyed(&space, &|section| get(section).and(Err(Error::Invalid("it is zero".into()))));
+        let endings: [Ending; 3] =
+            [&|section| section.commit(), &|section| section.alloc_at(array.addr(), 8 * len), &|section| {
+                section.wait_for_change(Duration::ZERO).map(drop)
+            }];
+        for ending in endings {
+            let mut section = space.begin().unwrap();
+            let error = set(&mut section).and_then(|()| ending(&mut section)).unwrap_err();
+            assert!(error.to_string().contains("destroyed") && section.commit().is_err(), "{error}");
+        }
+    }
+}
+
 #[test]
 fn so_is_one_whose_memory_has_been_allocated_again() {
     let (_cluster, space) = start();

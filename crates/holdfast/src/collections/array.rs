@@ -2,6 +2,7 @@
 
 use super::handle::{Handle, Kind, invalid};
 use crate::heap::books::PAGE;
+use crate::space::liveness::was_destroyed;
 use crate::{Addr, AsyncSection, Result};
 
 /// An array of `len` zeroed elements. Its length costs nothing until the elements are written.
@@ -21,9 +22,9 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
     Ok(array.unit(start, element_bytes))
 }
 
-/// Fails if the array was destroyed.
+/// Fails if the array was destroyed. A writing try that uses many arrays may fail when it ends instead.
 pub async fn expect_live(section: &mut AsyncSection, array: &Handle) -> Result<()> {
-    if section.finds_freed(array.addr()).await? { Err(array.was_destroyed()) } else { Ok(()) }
+    if section.finds_freed(array.addr()).await? { Err(was_destroyed(array.addr())) } else { Ok(()) }
 }
 
 /// Whether these bytes, just read from the array, make [`expect_live`] needless. A destroyed array is all zero.

@@ -4,6 +4,7 @@
 //! operation spends a round trip on a header, and no header is there for everybody to conflict on.
 
 use crate::space::OneCall;
+use crate::space::liveness::was_destroyed;
 use crate::{Addr, AsyncSection, Error, Result};
 
 /// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
@@ -115,11 +116,7 @@ impl Handle {
         if Box::pin(section.is_allocated(self.addr())).await? {
             return Ok(());
         }
-        Err(self.was_destroyed())
-    }
-
-    pub(super) fn was_destroyed(&self) -> Error {
-        invalid(format!("the collection at {} was destroyed: no copy of its handle can be used", self.addr()))
+        Err(was_destroyed(self.addr()))
     }
 
     /// Checks the sizes that the caller has in mind against those that the collection was created with.

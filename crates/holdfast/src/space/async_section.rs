@@ -240,6 +240,7 @@ impl AsyncSection {
         self.refuse_if_lent("commit")?;
         self.check_age()?;
         self.share_later_moment().await?;
+        self.check_arrays().await?;
         if self.checks.is_some() {
             Box::pin(self.check_older_blocks()).await?;
         }
@@ -293,6 +294,7 @@ impl AsyncSection {
                 self.fail(Error::Invalid("a snapshot never changes; wait in another kind of section".into()))
             );
         }
+        self.check_arrays().await?;
         self.repeat_long_reads().await?;
         self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
@@ -363,13 +365,18 @@ impl AsyncSection {
         if self.attempt.has_committed() {
             return Ok(true);
         }
-        let ended = if body_succeeded { self.commit().await } else { self.check() };
+        // A body that failed with its try has been told why.
+        let is_news = body_succeeded || self.check().is_ok();
+        let ended = match body_succeeded {
+            true => self.commit().await,
+            false => self.check_arrays().await.and_then(|()| self.check()),
+        };
         let ended = match ended {
             Ok(()) if body_succeeded => Ok(()),
             Err(error @ (Error::Conflict(_) | Error::Fenced | Error::Unavailable(_) | Error::Unknown)) => {
                 Err(error)
             }
-            verdict => self.confirm_verdict().await.and(if body_succeeded { verdict } else { Ok(()) }),
+            verdict => self.confirm_verdict().await.and(if is_news { verdict } else { Ok(()) }),
         };
         match ended {
             Err(error)

@@ -6,6 +6,7 @@ use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
 use super::OneCall;
+use super::liveness::Liveness;
 use super::load::record;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, GRANULE, PAGE};
@@ -30,8 +31,7 @@ pub(crate) struct SpaceState {
 #[derive(Default)]
 pub(crate) struct TryState {
     allocator: Option<Box<Allocator>>,
-    /// The last few blocks that it has found live, since it last freed any.
-    live: [u64; 4],
+    pub(super) liveness: Liveness,
 }
 
 impl TryState {
@@ -80,7 +80,7 @@ pub enum Foresight {
 }
 
 /// An address outside the space gives an offset outside it, which the books refuse.
-fn offset_of(addr: Addr) -> u64 {
+pub(super) fn offset_of(addr: Addr) -> u64 {
     addr.0.wrapping_sub(SPACE_BASE)
 }
 
@@ -90,6 +90,7 @@ impl AsyncSection {
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         if let Some(start) = section.alloc_block(len as u64, near).await? {
+            section.refuse_arrays_within(start, len as u64).await?;
             section.check_block(start, len as u64, Checks::note_alloc)?;
             return Ok(Addr::at_offset(start));
         }
@@ -130,6 +131,7 @@ impl AsyncSection {
         let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
         section.heap.allocator = Some(allocator);
         if taken? {
+            section.refuse_arrays_within(offset_of(addr), len as u64).await?;
             section.check_block(offset_of(addr), len as u64, Checks::note_alloc)?;
             return section.check();
         }
@@ -161,14 +163,15 @@ impl AsyncSection {
 
     /// Returns the block's length, if one started there.
     async fn free_block(&mut self, start: u64) -> Result<Option<u64>> {
-        self.heap.live.fill(0);
-        if self.is_private(start) {
-            return self.check().map(|()| self.free_private(start));
-        }
-        let mut allocator = self.take_allocator()?;
-        let freed = allocator.free(self, start).await;
-        self.heap.allocator = Some(allocator);
-        freed
+        let freed = if self.is_private(start) {
+            self.check().map(|()| self.free_private(start))?
+        } else {
+            let mut allocator = self.take_allocator()?;
+            let freed = allocator.free(self, start).await;
+            self.heap.allocator = Some(allocator);
+            freed?
+        };
+        Ok(freed.inspect(|len| self.heap.liveness.note_free(start..start + len)))
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -229,33 +232,6 @@ impl AsyncSection {
         let Some(header) = survey::header_of(self.books(), offset) else { return Ok(false) };
         let has_entry = !Memory::read(self, &[header]).await?.starts_with(&[0, 0]);
         Ok(has_entry || self.block_around(offset).await?.is_some())
-    }
-
-    /// Whether the block at `addr` is known to be free. It asks once in a try, and does not wait for a home that is lost,
-    /// since the block's other homes may be all that the try needs.
-    pub(crate) async fn finds_freed(&mut self, addr: Addr) -> Result<bool> {
-        if self.heap.live.contains(&addr.0) {
-            return Ok(false);
-        }
-        // Boxed, so that the rare path does not make every operation's future larger.
-        Box::pin(async {
-            let header = survey::header_of(self.books(), offset_of(addr));
-            let can_tell = self.is_private(offset_of(addr)) || self.reach(header.as_slice()).await?;
-            if can_tell && !self.is_allocated(addr).await? {
-                return Ok(true);
-            }
-            self.note_live(addr);
-            Ok(false)
-        })
-        .await
-    }
-
-    #[inline]
-    pub(crate) fn note_live(&mut self, block: Addr) {
-        if !self.heap.live.contains(&block.0) {
-            self.heap.live.rotate_right(1);
-            self.heap.live[0] = block.0;
-        }
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.

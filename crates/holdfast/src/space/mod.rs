@@ -11,6 +11,7 @@ mod checks;
 mod extent;
 mod heap;
 mod key;
+pub(crate) mod liveness;
 mod load;
 mod long_reads;
 mod section;

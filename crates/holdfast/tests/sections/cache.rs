@@ -222,24 +222,43 @@ fn round_trips_of_many_frees(from_try: u32) -> u32 {
     round_trips
 }
 
-/// The arrays lie apart, and the process that writes has no cache, so that nothing comes early by chance.
-#[test]
-fn writes_to_many_arrays_share_their_round_trips() {
-    const ARRAYS: u32 = 200;
-    // A write asks no home that seems lost, as one may on a crowded machine.
+const ARRAYS: u32 = 200;
+
+/// The arrays lie apart, and the process has no cache, so that nothing comes early by chance.
+fn many_arrays() -> (Cluster, Space, Vec<Array<u8>>) {
+    // No home that seems lost is asked about an array, and one may on a crowded machine.
     let cluster = Cluster::start_with(3, HOMES, |layout| layout.timing.failover_ms = 1000);
     let create =
         |section: &mut Section| (0..ARRAYS).map(|_| Array::create(section, STRIPE as usize)).collect();
-    let arrays: Vec<Array<u8>> = attach(&cluster).run(create).unwrap();
-    let mut round_trips = 0;
-    let set_all = |section: &mut Section| {
-        let set = arrays.iter().try_for_each(|array| array.set(section, 0, &5));
-        round_trips += section.footprint().round_trips;
-        set
+    let arrays = attach(&cluster).run(create).unwrap();
+    let space = attach_without_cache(&cluster);
+    (cluster, space, arrays)
+}
+
+fn assert_shared_by_arrays(round_trips: u32) {
+    assert!(round_trips <= ARRAYS / 10, "{round_trips} round trips for {ARRAYS} arrays");
+}
+
+#[test]
+fn writes_to_many_arrays_share_their_round_trips() {
+    let (_cluster, space, arrays) = many_arrays();
+    let mut section = space.begin().unwrap();
+    arrays.iter().for_each(|array| array.set(&mut section, 0, &5).unwrap());
+    section.commit().unwrap();
+    assert_shared_by_arrays(section.footprint().round_trips);
+}
+
+#[test]
+fn so_do_read_only_reads_of_their_zeros() {
+    let (_cluster, space, arrays) = many_arrays();
+    let read_all = |section: &mut Section| {
+        section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.addr(), 1))))?;
+        arrays.iter().try_for_each(|array| array.get(section, 0).map(drop))?;
+        Ok::<_, Error>(section.footprint().round_trips)
     };
-    attach_without_cache(&cluster).run(set_all).unwrap();
+    let round_trips = space.run_read_only(read_all).unwrap();
     holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
-        assert!(round_trips <= ARRAYS / 10, "{round_trips} round trips for {ARRAYS} arrays")
+        assert_shared_by_arrays(round_trips)
     });
 }
 

@@ -1,0 +1,128 @@
+//! Whether the arrays that a try uses were destroyed.
+//!
+//! Each question to the heap may take a round trip. So a writing try asks only its first few at once, and the rest
+//! together before it ends. A read-only try asks all at once: its reads are believed without a commit.
+
+use std::collections::BTreeSet;
+
+use super::heap::offset_of;
+use crate::heap::allocator::rounded;
+use crate::heap::memory::{Bytes, Memory};
+use crate::heap::survey;
+use crate::{Addr, AsyncSection, Error, Result};
+
+const PROMPT_QUESTIONS: u8 = 8;
+/// How many of the others share a round trip, and a timeout.
+const QUESTIONS_PER_STEP: usize = 1024;
+
+/// What a try knows of its arrays' blocks.
+#[derive(Default)]
+pub(super) struct Liveness {
+    /// The addresses of the last few that need no question, since it last freed any block.
+    recent: [u64; 4],
+    prompt_questions: u8,
+    /// The offsets that are yet to be asked about. The try has neither allocated nor freed any of them since it used
+    /// it, so the answer will be that of the time of use.
+    postponed: BTreeSet<u64>,
+}
+
+impl Liveness {
+    /// What the try could free was live until now.
+    pub fn note_free(&mut self, block: Bytes) {
+        self.recent.fill(0);
+        while let Some(&offset) = self.postponed.range(block.clone()).next() {
+            self.postponed.remove(&offset);
+        }
+    }
+}
+
+pub(crate) fn was_destroyed(addr: Addr) -> Error {
+    Error::Invalid(format!("the collection at {addr} was destroyed: no copy of its handle can be used"))
+}
+
+impl AsyncSection {
+    /// Whether the block at `addr` is known to be free. If that comes out only later, the try fails then.
+    pub(crate) async fn finds_freed(&mut self, addr: Addr) -> Result<bool> {
+        if self.heap.liveness.recent.contains(&addr.0) {
+            return Ok(false);
+        }
+        // Boxed, so that the rare path does not make every operation's future larger.
+        if !self.postpone_question(offset_of(addr)) && Box::pin(self.ask_if_freed(addr)).await? {
+            return Ok(true);
+        }
+        self.note_live(addr);
+        Ok(false)
+    }
+
+    #[inline]
+    pub(crate) fn note_live(&mut self, block: Addr) {
+        let recent = &mut self.heap.liveness.recent;
+        if !recent.contains(&block.0) {
+            recent.rotate_right(1);
+            recent[0] = block.0;
+        }
+    }
+
+    fn postpone_question(&mut self, offset: u64) -> bool {
+        // An executor's runs end with no commit of this section.
+        let ends_in_commit = !self.is_read_only() && self.in_executor.is_none() && self.check().is_ok();
+        if !ends_in_commit || self.header_to_fetch(offset).is_none() {
+            return false;
+        }
+        let liveness = &mut self.heap.liveness;
+        if liveness.prompt_questions < PROMPT_QUESTIONS {
+            liveness.prompt_questions += 1;
+            return false;
+        }
+        liveness.postponed.insert(offset);
+        true
+    }
+
+    fn header_to_fetch(&self, offset: u64) -> Option<Bytes> {
+        survey::header_of(self.books(), offset).filter(|_| !self.is_private(offset))
+    }
+
+    /// It does not wait for a home that is lost, since the block's other homes may be all that the try needs.
+    async fn ask_if_freed(&mut self, addr: Addr) -> Result<bool> {
+        let offset = offset_of(addr);
+        let can_tell = self.is_private(offset) || self.reach(self.header_to_fetch(offset).as_slice()).await?;
+        Ok(can_tell && !self.is_allocated(addr).await?)
+    }
+
+    /// What the try could allocate was free until now.
+    pub(super) async fn refuse_arrays_within(&mut self, start: u64, len: u64) -> Result<()> {
+        let first = self.heap.liveness.postponed.range(start..).next().copied();
+        match first.filter(|&offset| Some(offset - start) < rounded(len)) {
+            Some(offset) => Err(Box::pin(self.refuse_by_reads(was_destroyed(Addr::at_offset(offset)))).await),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails an open try if it has used a destroyed array. Call before anything that the try did is believed.
+    pub(super) async fn check_arrays(&mut self) -> Result<()> {
+        if self.heap.liveness.postponed.is_empty() || self.check().is_err() {
+            return Ok(());
+        }
+        Box::pin(self.ask_postponed()).await
+    }
+
+    async fn ask_postponed(&mut self) -> Result<()> {
+        self.time_each_step();
+        while !self.heap.liveness.postponed.is_empty() {
+            let step = Vec::from_iter(self.heap.liveness.postponed.iter().copied().take(QUESTIONS_PER_STEP));
+            let mut headers = Vec::from_iter(step.iter().filter_map(|&offset| self.header_to_fetch(offset)));
+            headers.dedup_by_key(|header| header.end);
+            headers.retain(|header| self.is_reachable(header.start));
+            self.reach(&headers).await?;
+            for offset in step {
+                let addr = Addr::at_offset(offset);
+                if self.ask_if_freed(addr).await? {
+                    return Err(self.refuse_by_reads(was_destroyed(addr)).await);
+                }
+                // Only now, since this future may be dropped and the commit begun again.
+                self.heap.liveness.postponed.remove(&offset);
+            }
+        }
+        Ok(())
+    }
+}
