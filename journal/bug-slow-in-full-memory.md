@@ -11,4 +11,4 @@ In an earlier run 127 sections took up to 7.6 s, on cores that other tests share
 
 A whole plain run with no second chaos beside it passed, and so did one of that fault and the next two.
 
-**Test.** None but that of erratic-disks, since no other cause is known.
+**Test.** That of erratic-disks. [Staged on sound disks](restaged.md), the copies keep the bound unless they fill the links.

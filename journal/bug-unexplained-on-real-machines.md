@@ -10,7 +10,7 @@ Release 0.2 had sections of 3.2 s [on FLEET and on 250 machines of one core](run
 
 **Why it is open.** The runs kept no record of their slow sections' steps, and they need machines that a single one cannot stand in for. They have not been repeated. `HOLDFAST_LOG_SLOW_MS=2000` would tell where such a section waits.
 
-**Test.** None, since there is no cause to stage.
+**Test.** None of its own, since there is no cause to stage. [Its conditions were staged](restaged.md), and so were those below.
 
 ## On crowded machines
 None of these was traced.

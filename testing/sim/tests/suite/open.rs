@@ -16,7 +16,7 @@ use rand::Rng;
 use crate::stage::*;
 
 const P6_BOUND: Micros = 2 * SECOND;
-const TOO_SLOW: &str = "a section took over 2 s";
+pub const TOO_SLOW: &str = "a section took over 2 s";
 
 /// The longest that any section has taken, and those that are open.
 #[derive(Clone, Default)]

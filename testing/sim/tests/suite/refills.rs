@@ -10,7 +10,7 @@ use crate::stage::{run, stage_with};
 const RUN_BYTES: usize = 64 << 10;
 
 /// Three nodes, each with all of so much data.
-fn filled(mut setup: Setup, data_bytes: u64) -> World {
+pub fn filled(mut setup: Setup, data_bytes: u64) -> World {
     setup.storage.log_limit_bytes = Some(1 << 30);
     setup.storage.max_segment_bytes = 1 << 20;
     let (mut world, writer, _) = stage_with(setup);

@@ -80,6 +80,14 @@ fn salvage(world: &mut World) -> [u64; 2] {
 }
 
 #[test]
+fn a_salvage_serves_on_a_crowded_machine() {
+    let (mut world, _) = stage_nodes(3);
+    crate::restaged::starve_all(&mut world, 200 * MILLI);
+    kill(&mut world, 0..2);
+    assert_eq!(salvage(&mut world), [1, 1]);
+}
+
+#[test]
 fn a_write_that_disks_acknowledge_after_a_salvage_without_them_stays() {
     let (mut world, _) = stage_nodes(3);
     kill(&mut world, 0..3);

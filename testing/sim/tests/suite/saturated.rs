@@ -5,6 +5,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Costs, Limp};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::{NodeId, Peer};
@@ -12,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::limping::{LATE, elections};
+use crate::open::TOO_SLOW;
 use crate::scale::{large, rewrite};
 use crate::stage::await_whole;
 
@@ -166,4 +168,22 @@ fn among_saturated_machines_one_that_fails_or_limps_still_loses_its_homes() {
         );
         assert!(during.slowest <= 2 * SECOND, "{limp:?}: {during:?}");
     }
+}
+
+/// Eight machines stand still in turn, each for 0.4 s.
+#[test]
+fn saturated_machines_that_stall_keep_the_bound() {
+    let mut fleet = Fleet::new(Scarce::Loops, 100);
+    fleet.run(2 * ENOUGH_THREADS, 2);
+    let before = fleet.run(2 * ENOUGH_THREADS, 2);
+    assert!(before.slowest <= 2 * SECOND, "the load alone misses the bound: {before:?}");
+    for (node, program) in (0..8).zip(fleet.world.computes()) {
+        for (change, lasts) in [(World::pause as fn(&mut World, Peer), 400), (World::resume, 600)] {
+            [Peer::Node(node), program].into_iter().for_each(|process| change(&mut fleet.world, process));
+            fleet.world.run_for(lasts * MILLI);
+        }
+    }
+    let after = fleet.run(2 * ENOUGH_THREADS, 2);
+    println!("{before:?} before the stalls, and {after:?} with them");
+    known_issue("stall-at-full-load", TOO_SLOW, || assert!(after.slowest <= 2 * SECOND, "{TOO_SLOW}"));
 }

@@ -8,7 +8,7 @@ use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
 
-const TIMEOUT: Micros = 300 * MILLI;
+pub const TIMEOUT: Micros = 300 * MILLI;
 /// Deadlines are looked at now and then.
 const SLACK: Micros = 30 * MILLI;
 
@@ -19,7 +19,7 @@ fn cut_off(world: &mut World, peer: Peer) {
 }
 
 /// What a read returns under the short timeout, and when.
-async fn hurried_read(mut program: holdfast_sim::world::Program) -> (Result<u64, Failure>, Micros) {
+pub async fn hurried_read(mut program: holdfast_sim::world::Program) -> (Result<u64, Failure>, Micros) {
     program.timeout = Duration::from_micros(TIMEOUT);
     (get(&mut program.begin(Mode::Writing), Z).await, program.true_time())
 }

@@ -181,14 +181,35 @@ fn pair_with_hedges() -> [Process; 2] {
     [node, compute]
 }
 
+/// Their link stands still.
+fn pair_with_only_hedges() -> [Process; 2] {
+    let [node, compute] = pair_with_hedges();
+    lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 100);
+    lose_at(&compute.endpoint.link_socket(Peer::Node(0)), 100);
+    [node, compute]
+}
+
+#[test]
+fn hedges_carry_a_large_message() {
+    if ran_in_namespace() {
+        return;
+    }
+    let [mut node, mut compute] = pair_with_only_hedges();
+    let large = numbered(7, 600 << 10);
+    compute.endpoint.send(Peer::Node(0), &large);
+    run_for([&mut node, &mut compute], Duration::from_secs(2));
+    let has_come = node.heard.iter().any(|event| matches!(event, Event::Message(_, it) if *it == large));
+    holdfast_known::known_race("large-batch-unhedged", "has not come", || {
+        assert!(has_come, "it has not come")
+    });
+}
+
 #[test]
 fn hedges_carry_on_both_ways_while_their_link_stands_still() {
     if ran_in_namespace() {
         return;
     }
-    let [mut node, mut compute] = pair_with_hedges();
-    lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 100);
-    lose_at(&compute.endpoint.link_socket(Peer::Node(0)), 100);
+    let [mut node, mut compute] = pair_with_only_hedges();
     for _ in 0..10 {
         deliver(&mut compute, &mut node);
         deliver(&mut node, &mut compute);
