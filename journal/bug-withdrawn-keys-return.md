@@ -13,7 +13,7 @@
 **Fix.** A node's certificate says when it was granted. Before `add` orders a removed node back, it tells the nodes a *cutoff* for it: the time at which the command began, or that of the key with which the node still runs at its address.
 Cutoffs only rise, and travel and are stored with the revocations. A command that is paused cannot bar a later key, since it reads its clock before it sees the node removed.
 
-**Cost.** A removed node that was stopped needs a new file after `add`, as that command has always advised. The clocks of the machines that run `add` and `grant` must not differ by more than the time between them.
+**Cost.** A removed node that was stopped needs a new file after `add`, as that command has always advised. It rested on the operator's clock, [until orders took its place](bug-removed-key-by-clock.md).
 The message belongs to level 2, so the bug stays until `upgrade --finish`.
 
 **Tests.** `a_removed_machines_key_stays_barred_when_another_machine_takes_its_address`, and for the undoing `a_removed_node_loses_its_key_until_it_is_added_again`.

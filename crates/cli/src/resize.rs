@@ -101,7 +101,7 @@ fn resize(
     leaving: &[NodeId],
     accept_loss: bool,
 ) -> anyhow::Result<()> {
-    let file = common.cluster.load()?;
+    let mut file = common.cluster.load()?;
     let path = &common.cluster.path;
     ensure!(
         joining.iter().all(|node| !node.domain.is_empty())
@@ -126,7 +126,6 @@ fn resize(
             )
         })?;
     }
-    let began = holdfast_transport::grant_time_now();
     let mut operator = Operator::new(&file)?;
     let (awaited, survey) = operator.find_awaited(leaving)?;
     if !awaited.is_empty() {
@@ -141,10 +140,12 @@ fn resize(
     let returning = Vec::from_iter((0..).zip(survey.view.nodes.iter()).filter(returns).map(|(node, _)| node));
     if !returning.is_empty() && survey.view.level.written >= Level::SECOND {
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
+        // No file has this before the nodes are back. Ours is ahead of the view if every directory was put back.
+        file.ordered_at = file.ordered_at.max(survey.view.ordered_at) + 1;
         // Our copy of the file may not list them.
         let mut current = file.clone();
         current.added = survey.view.nodes[file.layout.nodes.len()..].to_vec();
-        crate::keys::cut_off_former_keys(&current, &returning, began)?;
+        crate::keys::cut_off_former_keys(&current, &returning, file.ordered_at)?;
     }
     let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
     let is_joining =
@@ -206,10 +207,19 @@ fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -
     let added = &view.nodes[file.layout.nodes.len()..];
     let removed =
         Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));
+    let ordered_at = view.ordered_at.max(first_read.ordered_at);
+    let is_later = view.level.written >= Level::SECOND && ordered_at > file.ordered_at;
+    if is_later {
+        file.ordered_at = ordered_at;
+    }
     if file.added.len() <= added.len() && (file.added != added || file.removed != removed) {
         file.added = added.to_vec();
         file.removed = removed;
         file.update(&cluster.path)?;
+    } else if is_later && let Err(error) = file.update(&cluster.path) {
+        holdfast_cli::say!(
+            "warning: {error}. To grant a key to a node that was removed before, run this again with a copy that can be written"
+        );
     }
     Ok(())
 }

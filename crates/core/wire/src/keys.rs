@@ -118,8 +118,13 @@ impl Revocations {
     }
 }
 
-/// When a key was granted, in milliseconds since 1970 by the operator's clock. It is 0 for a key from release 0.2.
-pub type GrantTime = u64;
+/// When a key was granted: [`grant_time`]. It is 0 for a key from release 0.2.
+pub type GrantTime = u128;
+
+/// The last [order](View::ordered_at) that the operator's file knew of. The operator's clock only sorts the grants between two orders.
+pub fn grant_time(ordered_at: u64, clock_ms: u64) -> GrantTime {
+    GrantTime::from(ordered_at) << u64::BITS | GrantTime::from(clock_ms)
+}
 
 /// For each node that was added again after its removal: its keys count only if they were granted at this time or later.
 pub type Cutoffs = BTreeMap<NodeId, GrantTime>;

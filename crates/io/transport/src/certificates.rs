@@ -5,7 +5,6 @@
 //! Keys are Ed25519 seeds. rcgen writes the certificates, and rustls verifies them.
 
 use std::fmt;
-use std::time::SystemTime;
 
 use holdfast_wire::Role;
 use holdfast_wire::keys::{GrantTime, Key, KeyId};
@@ -89,12 +88,12 @@ pub struct Signed {
 }
 
 impl Signed {
-    /// Certifies `holder` in these roles under the authority of `secret`. Without an `id`, it goes by the authority's own.
+    /// Certifies `holder` in these roles under the authority of `secret`. Unless it is `granted`, it goes by the authority's id.
     pub fn by(
         secret: &Secret,
         cluster: &[u8; 16],
         holder: &Secret,
-        id: Option<KeyId>,
+        granted: Option<(KeyId, GrantTime)>,
         roles: &[Role],
     ) -> Signed {
         let own_key = secret.key_pair();
@@ -107,9 +106,9 @@ impl Signed {
         let authority = keep(own.self_signed(&own_key));
         let (issuer, holder) = (Issuer::new(own, own_key), holder.key_pair());
         let certify = |&role: &Role| {
-            let mut params = describe(id.unwrap_or(own_id), role, "key");
-            if id.is_some() && matches!(role, Role::Node(_)) {
-                let name = format!("{}{TIME_NAMES}", grant_time_now());
+            let mut params = describe(granted.map_or(own_id, |(id, _)| id), role, "key");
+            if let (Some((_, time)), Role::Node(_)) = (granted, role) {
+                let name = format!("{time}{TIME_NAMES}");
                 params.subject_alt_names.push(SanType::DnsName(name.try_into().expect("it is ASCII")));
             }
             keep(params.signed_by(&holder, &issuer))
@@ -144,11 +143,6 @@ fn describe(id: KeyId, role: Role, kind: &str) -> CertificateParams {
     let mut params = CertificateParams::new(names).expect("the names are ASCII");
     params.distinguished_name.push(DnType::CommonName, format!("Holdfast {kind} {id}"));
     params
-}
-
-/// The time that a key would have if it were granted now.
-pub fn grant_time_now() -> GrantTime {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as GrantTime
 }
 
 pub fn read_grant_time(certificate: &CertificateDer<'_>) -> Option<GrantTime> {

@@ -86,6 +86,9 @@ pub struct ClusterFile {
     /// The nodes that `holdfast remove` has seen go. It tells `holdfast node` without `--id` what not to start.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<NodeId>,
+    /// From level 2, in the operator's file: the last order that `add` or `remove` has seen. It dates the keys that are granted from it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub ordered_at: u64,
     /// Only in a salvage's file: the nodes that are no longer at the addresses which their directories remember.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) moved: Vec<(NodeId, String)>,
@@ -94,6 +97,10 @@ pub struct ClusterFile {
     /// Where it was read, if it can be read there again.
     #[serde(skip)]
     pub(crate) path: Option<PathBuf>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// Why a cluster file cannot be used. Each variant names the file, and each message says what to do.
@@ -149,6 +156,7 @@ impl ClusterFile {
             layout,
             added: Vec::new(),
             removed: Vec::new(),
+            ordered_at: 0,
             moved: Vec::new(),
             grant: None,
             path: None,

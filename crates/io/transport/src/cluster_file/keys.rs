@@ -3,8 +3,10 @@
 //! The operator's file holds the authority's secret, and its processes certify themselves in whatever role they need. A granted file
 //! holds a key of its own, with certificates for its roles only.
 
+use std::time::SystemTime;
+
 use holdfast_wire::Role;
-use holdfast_wire::keys::{Key, KeyId};
+use holdfast_wire::keys::{GrantTime, Key, KeyId, grant_time};
 
 use super::ClusterFile;
 use crate::certificates::{Grant, Secret, Signed, seal_id};
@@ -86,8 +88,16 @@ impl ClusterFile {
     fn grant_as(&self, id: KeyId, roles: &[Role]) -> Result<ClusterFile, KeyError> {
         assert!(!roles.is_empty(), "a key has a role");
         self.require_authority()?;
-        let grant = self.certify(Secret::random(), Some(id), roles);
-        Ok(ClusterFile { secret: None, former_secret: None, grant: Some(grant), path: None, ..self.clone() })
+        let clock_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let grant = self.certify(Secret::random(), Some((id, grant_time(self.ordered_at, clock_ms))), roles);
+        Ok(ClusterFile {
+            secret: None,
+            former_secret: None,
+            grant: Some(grant),
+            ordered_at: 0,
+            path: None,
+            ..self.clone()
+        })
     }
 
     /// Whether this is the operator's file, between the two steps of a rotation.
@@ -127,8 +137,9 @@ impl ClusterFile {
         self.secret.iter().chain(&self.former_secret).map(marked)
     }
 
-    fn certify(&self, private_key: Secret, id: Option<KeyId>, roles: &[Role]) -> Grant {
-        let signed = self.secrets().map(|secret| Signed::by(&secret, &self.id.0, &private_key, id, roles));
+    fn certify(&self, private_key: Secret, granted: Option<(KeyId, GrantTime)>, roles: &[Role]) -> Grant {
+        let signed =
+            self.secrets().map(|secret| Signed::by(&secret, &self.id.0, &private_key, granted, roles));
         Grant { signed: signed.collect(), private_key }
     }
 
