@@ -55,3 +55,26 @@ A promise that is still broken keeps its words, and points to the [known issues]
 | F13 | Those of `force`, of the log's end and of readers at a hand-over are fixed. The section of 2.06 s was never traced. |
 
 The other tests on real processes passed once at a load of 150 on 32 cores. Ten such runs are still to be made.
+
+## The contradictions at `34c91f82`
+A second reading found 17. In none was the promise given up: where the system still falls short, that is an open bug or a limit with a test that is expected to fail.
+
+| | the statement | what became of it |
+|---|---|---|
+| 1 | Old disks, twins and resumed nodes lose nothing. | Directories that Holdfast left behind are fixed. [The review of the limits](limits-reviewed.md) shows why no rule can tell the rest. |
+| 2 | A fenced program's writes are never applied. | It stands, but for [clocks that stand still](../KNOWN_ISSUES.md#clocks-that-stand-still). |
+| 3 | A write is logged before it is visible. | [A procedure's run](bug-procedure-sees-unsaved.md) is the stated exception. Nothing of it gets out unless those writes are saved. |
+| 4 | A dead program's sections are rolled back, or settled. | One that had not begun to commit is rolled back. One in mid-commit is replayed or discarded, whole. |
+| 5 | Only a group without a majority blocks. | Still broken by [every-section-needs-the-root](bug-every-section-needs-the-root.md). [The waits for the operator](../KNOWN_ISSUES.md#waits-by-design) keep data safe. |
+| 6 | 2 s, and a thousand nodes. | Each miss of the 2 s is an open bug. A thousand nodes [start and recover on one machine](../bench/README.md#many-nodes-on-one-machine). |
+| 7 | Others take over within a second. | [Fixed](bug-dormant-leader-falls-silent.md) for a dormant home. |
+| 8 | A call that fails has had no effect. | The exception is the open bug [copy-gets-forgotten](bug-copy-gets-forgotten.md), and the guarantees no longer call it a limit. |
+| 9 | Nothing leaks when a process dies. | Likewise [dead-callers-results-stay](bug-dead-callers-results-stay.md). |
+| 10 | A try may write 16 MiB. | All documents say so, and that more may be refused. [16-MiB-refused](bug-16-MiB-refused.md) is open. |
+| 11 | A run has every commit, or refuses. | [Fixed](bug-commit-after-last-backup.md). |
+| 12 | Reads go on when disks are full. | Under a snapshot they stop, which is now listed: [snapshot-blocks-reads](bug-snapshot-blocks-reads.md). |
+| 13 | Any holder of the cluster file can call, and ask for outcomes. | The header now names the key's role. |
+| 14 | `trust-disks` lets any majority go on. | The README now says: with its own, whole disks. |
+| 15 | Overload costs only latency, a job outlives a machine, and another version is told so. | The tests' page now names the timeout, the script's machine and 0.1.0. The last two are [open](bug-unsaved-job-needs-its-machines.md) [bugs](bug-first-release-not-told.md). |
+| 16 | A plain section's output appears once, after its commit. | It now also appears after `Unknown`. Both pages say what [can be lost](bug-output-lost-at-commit.md). |
+| 17 | A hung thread delays others for half a second, and retries always commit. | A claim doubles only for a thread that came back and lost. [slow-body-holds-others](bug-slow-body-holds-others.md) and [slow-link-never-commits](bug-slow-link-never-commits.md) are open. |
