@@ -23,8 +23,7 @@ use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ExecutorKey, ProcedureId
 use holdfast_wire::space::LINE_BYTES;
 
 use super::procedures::{Offer, encode_failure};
-use super::surroundings::Conventions;
-use super::zone::Environment;
+use super::surroundings::{Conventions, Sightings};
 use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
@@ -124,10 +123,10 @@ impl Drop for OwnCall<'_> {
 }
 
 impl Executing {
-    /// Nothing, if the process is exiting. Its executor could only decline, and would keep others from taking over.
+    /// Nothing, if the process [is retiring](is_retiring). Its executor could only decline, and would keep others from taking over.
     pub fn may_send(&self) -> Option<OwnCall<'_>> {
         self.own_calls.fetch_add(1, SeqCst);
-        Some(OwnCall(self)).filter(|_| !exits::has_begun())
+        Some(OwnCall(self)).filter(|_| !is_retiring())
     }
 
     /// Starts an executor on the lane, unless the process has one for the procedure's key. If it cannot have its two threads, the lane's calls of the
@@ -168,6 +167,11 @@ impl Executing {
             std::thread::sleep(LOOK_EVERY / 10);
         }
     }
+}
+
+/// Whether this process is to execute no more calls, and so to send none.
+fn is_retiring() -> bool {
+    exits::has_begun() || Conventions::keep_changing()
 }
 
 /// Fails if a runner cannot be started.
@@ -235,7 +239,7 @@ fn run(
         heap,
         offers: Vec::new(),
         stack_bytes,
-        environment: Environment::default(),
+        sightings: Sightings::default(),
         ids: Vec::new(),
         key,
         runs: 0,
@@ -282,7 +286,7 @@ struct Runner {
     offers: Vec<Offer>,
     /// What its thread has for a run.
     stack_bytes: usize,
-    environment: Environment,
+    sightings: Sightings,
     ids: Vec<ProcedureId>,
     key: ExecutorKey,
     runs: u64,
@@ -325,11 +329,10 @@ impl Procedures for Runner {
         let is_unfit =
             pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
         let Offer { procedure, surroundings } = &self.offers[place];
-        let has_callers_conventions =
-            |seen: &mut _| Conventions::of_executor(seen) == Some(surroundings.conventions);
+        let has_callers_conventions = |seen: &mut Sightings| seen.look() == Some(surroundings.conventions);
         if is_unfit
             || !procedure.has_this_threads_float_mode()
-            || !has_callers_conventions(&mut self.environment)
+            || !has_callers_conventions(&mut self.sightings)
         {
             return Ran::Declined;
         }
@@ -353,7 +356,7 @@ impl Procedures for Runner {
             self.with_pace(place, |pace| pace.note_quick_run(ended));
         }
         match result {
-            _ if exits::has_begun() || !has_callers_conventions(&mut self.environment) => Ran::Declined,
+            _ if exits::has_begun() || !has_callers_conventions(&mut self.sightings) => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
             Err(error) => Ran::Failed(encode_failure(&error).into()),
@@ -369,9 +372,9 @@ impl Procedures for Runner {
     }
 
     fn is_dismissed(&self) -> bool {
-        // In an exit it stays only to send the process's own calls back to their threads.
+        // One that is retiring stays only to send the process's own calls back to their threads.
         let has_no_own_calls = || self.section.space().0.calls.executing.own_calls.load(SeqCst) == 0;
-        self.watch.is_dismissed.load(Relaxed) || (exits::has_begun() && has_no_own_calls())
+        self.watch.is_dismissed.load(Relaxed) || (is_retiring() && has_no_own_calls())
     }
 }
 

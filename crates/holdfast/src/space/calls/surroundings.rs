@@ -1,10 +1,11 @@
 //! What a procedure takes from its thread and process without naming a variable: the locale, the time zone and the stack.
 //!
-//! A program may change them at any time, so a call looks when it is sent, and an executor at each run.
+//! A program may change them at any time, so a call looks when it is sent, and an executor at each run. That misses a change which is
+//! undone within a run. So a process whose executor has seen it change twice keeps its calls to itself, and runs nobody else's.
 
 use std::ffi::{CStr, c_char, c_int};
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -66,10 +67,31 @@ impl Surroundings {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Conventions(u64);
 
+static KEEP_CHANGING: AtomicBool = AtomicBool::new(false);
+
+/// What an executor has seen of its process's conventions.
+#[derive(Default)]
+pub(super) struct Sightings {
+    environment: Environment,
+    last: Option<Conventions>,
+    has_changed: bool,
+}
+
+impl Sightings {
+    /// None if they cannot be told just now, or cannot be relied on.
+    pub fn look(&mut self) -> Option<Conventions> {
+        let present = Conventions::in_zone(self.environment.zone()?);
+        let is_new = self.last.replace(present).is_some_and(|last| last != present);
+        if is_new && std::mem::replace(&mut self.has_changed, true) {
+            KEEP_CHANGING.store(true, SeqCst);
+        }
+        (!Conventions::keep_changing()).then_some(present)
+    }
+}
+
 impl Conventions {
-    /// None if they cannot be told just now.
-    pub fn of_executor(environment: &mut Environment) -> Option<Conventions> {
-        environment.zone().map(Conventions::in_zone)
+    pub fn keep_changing() -> bool {
+        KEEP_CHANGING.load(SeqCst)
     }
 
     fn in_zone(zone: Zone) -> Conventions {
