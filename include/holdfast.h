@@ -95,7 +95,8 @@ hf_status hf_write(hf_section *section, hf_addr addr, const void *from, size_t l
  * each other. A later read in the same try sees the sum. */
 hf_status hf_add(hf_section *section, hf_addr addr, int64_t delta);
 /* Sleeps until something that the try has read changes, or for ms at most, and says which. Before it
- * says "unchanged" it asks each home that is not lost, which takes two round trips. This
+ * says "unchanged" it asks the root and each home, which takes two round trips. If one stays
+ * silent for the timeout, and at least 5 s, the result is HF_UNAVAILABLE. This
  * is how an idle worker waits for work. A change fails the try with HF_CONFLICT, so
  * hf_run runs the body again. It may also wake for a change nearby, or for a failover.
  * HF_INVALID if the try has read nothing, or at over 4,096 homes. */

@@ -9,9 +9,9 @@
 **Fix.** After such a loss, a retry begins by fetching all that earlier tries wanted, up to 64 MiB. So each try gets at least one read farther, and holds nobody up.
 That covers all of the read that failed. At first it covered only its failing 4 MiB (`wide-slow-reader-starves`, found by a model testing the clients). A snapshot expires as before.
 
-A body that wants other pages at each try gains nothing by that (`roaming-reader-starves`). So after three such losses the section reads as a writing one does, with claims, though it still cannot write.
+A body that wants other pages at each try gains nothing by that (`roaming-reader-starves`). So after three such losses the section reads as a writing one does, though it still cannot write. It [claims its lines only if it loses that way too](bug-starved-reader-holds-writers.md).
 At first every loss counted. But faults cost readers their versions too, and in a recorded run with readers of 28 s, writers then waited for 28 s. Now a loss counts only if the program saw no election and no move during that try.
-If a try with claims loses, the next is a snapshot again. Otherwise a scan whose thread updates what it has scanned lost for ever (`reader-loses-to-own-writes`, found by a model reading the fix).
+If such a try loses, the next is a snapshot again. Otherwise a scan whose thread updates what it has scanned lost for ever (`reader-loses-to-own-writes`, found by a model reading the fix).
 
 **What is left.** A read-only key may not hold writers up, so its reader can still lose for ever if it roams or needs over 64 MiB. With bounded memory, no versions and no claims, nothing can keep the state that it needs.
 

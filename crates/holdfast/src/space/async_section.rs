@@ -274,7 +274,7 @@ impl AsyncSection {
         self.tries = self.tries.saturating_add(1);
         if self.space.0.options.purpose == Purpose::Program && !matches!(self.as_of, Some(AsOf::Snapshot(_)))
         {
-            self.attempt.allow_reader_to_claim();
+            self.attempt.allow_reading_the_present();
         }
         self.attempt.retry().await.map_err(|failure| self.explain(failure))?;
         if self.load.is_some() { self.restart_load().await } else { self.choose_moment().await }
@@ -282,8 +282,8 @@ impl AsyncSection {
 
     /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. If it did,
     /// the try has failed with a conflict, so [`Space::run`] runs the body again. It may also wake for a change nearby,
-    /// or for a failover. Before it returns false it asks each home that is not lost, which takes two round trips more, or
-    /// up to 2 s to find one lost. It misses a change at a lost home: `lost-home-says-unchanged` in KNOWN_ISSUES.md.
+    /// or for a failover. Before it returns false it asks the root and each of those homes, which takes two round trips more. If one
+    /// stays silent for [the space's timeout](Space::timeout), and at least 5 s, the try fails as [`Error::Unavailable`].
     pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
         if let Some(run) = &mut self.in_executor {
             let failure = run.workspace.decline();

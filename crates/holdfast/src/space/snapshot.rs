@@ -178,7 +178,7 @@ impl AsyncSection {
         }
     }
 
-    /// Call when the body has ended. If a recent section has turned to claims, it has read the present, and no later one may see less.
+    /// Call when the body has ended. If a recent section has had to read the present, no later one may see less.
     pub(super) async fn share_later_moment(&mut self) -> Result<()> {
         if matches!(self.as_of, Some(AsOf::Recent)) && self.attempt.mode() == Mode::Writing {
             let space = self.space().clone();

@@ -88,7 +88,11 @@ fn and_it_commits_with_what_it_has_read() {
     let (_cluster, space) = start_with_little_room_for_versions();
     let body = |section: &mut Section| Ok::<_, Error>((roam(section, &space)?, section.tries() as u8));
     let (word, tries) = space.run_read_only(body).unwrap();
-    assert_eq!(word.to_le_bytes(), [tries + u8::from(tries > 3); 8], "with claims it reads the latest");
+    assert_eq!(
+        word.to_le_bytes(),
+        [tries + u8::from(tries > 3); 8],
+        "after three losses it reads the latest"
+    );
 }
 
 #[test]
@@ -99,16 +103,59 @@ fn a_reader_that_has_turned_to_claims_does_not_keep_losing_to_its_own_thread() {
         if section.tries() <= 3 {
             return roam(section, &space).map(drop);
         }
-        get(section, at(0)).map(|word| set(&space, at(0), word + 1))?;
-        // Its reads are confirmed at the end only if its stamp is old.
-        thread::sleep(Duration::from_millis(1100));
-        Ok(())
+        let word = get(section, at(0))?;
+        [0, MIB].into_iter().for_each(|offset| set(&space, at(offset), word + 1));
+        get(section, at(MIB)).map(drop)
     };
     assert_eq!(space.run_read_only(body), Ok(()));
 }
 
+#[test]
+fn a_reader_that_keeps_losing_holds_up_no_writer_if_its_reads_last() {
+    let (cluster, writer) = start_with_little_room_for_versions();
+    let body = |section: &mut Section| roam(section, &writer).map(|_| can_write_first_read(&writer));
+    assert_eq!(attach_with_long_claims(&cluster).run_read_only(body), Ok(true));
+}
+
+#[test]
+fn nor_does_one_whose_reads_do_not() {
+    let (cluster, writer) = start_with_little_room_for_versions();
+    let mut has_held_up = false;
+    let body = |section: &mut Section| {
+        assert!(section.tries() < 8, "it keeps losing");
+        get(section, at(TABLE_MIBS * MIB))?;
+        has_held_up |= !can_write_first_read(&writer);
+        outlast_versions(section, &writer)
+    };
+    attach_with_long_claims(&cluster).run_read_only(body).unwrap();
+    holdfast_known::known_issue("starved-reader-holds-writers", "a writer had to wait", || {
+        assert!(!has_held_up, "a writer had to wait")
+    });
+}
+
+fn attach_with_long_claims(cluster: &Cluster) -> Space {
+    let mut options = holdfast::Options::default();
+    options.claim_bound.first = Duration::from_secs(600);
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(Duration::from_secs(60));
+    space
+}
+
+/// In a single try. The reader's own thread would go ahead of its claims.
+fn can_write_first_read(writer: &Space) -> bool {
+    let write = || {
+        let mut section = writer.begin()?;
+        section.add(at(TABLE_MIBS * MIB), 1).and_then(|()| section.commit())
+    };
+    thread::scope(|scope| scope.spawn(write).join().unwrap().is_ok())
+}
+
 fn roam(section: &mut Section, writer: &Space) -> Result<i64> {
     assert!(section.tries() < 5, "it keeps losing");
+    outlast_versions(section, writer)
+}
+
+fn outlast_versions(section: &mut Section, writer: &Space) -> Result<i64> {
     assert!(section.is_read_only());
     get(section, at(TABLE_MIBS * MIB))?;
     rewrite(writer, 1 + section.tries() as u8);
@@ -138,13 +185,10 @@ fn a_wait_that_hears_from_no_home_does_not_say_unchanged() {
         section.retry().unwrap();
     }
     set(&writer, at(0), 1);
-    cluster.pause(0);
+    cluster.kill(0);
+    reader.set_timeout(Duration::from_secs(1));
     let waited = section.wait_for_change(Duration::from_millis(500));
-    cluster.resume(0);
-    // The node may answer before the signal has stopped it.
-    holdfast_known::known_race("lost-home-says-unchanged", "it has changed", || {
-        assert_ne!(waited, Ok(false), "it has changed")
-    });
+    assert!(matches!(waited, Err(Error::Unavailable(_))), "it has changed: {waited:?}");
 }
 
 fn assert_short_wait_sees_change(earlier_waits: usize) {
@@ -158,11 +202,6 @@ fn assert_short_wait_sees_change(earlier_waits: usize) {
         }
         (0..earlier_waits).for_each(|_| _ = section.wait_for_change(Duration::ZERO));
         set(&writer, at(0), value);
-        let began = std::time::Instant::now();
-        let is_unchanged = section.wait_for_change(Duration::ZERO) == Ok(false);
-        assert!(
-            !is_unchanged || began.elapsed() >= Duration::from_secs(1),
-            "no home was silent for that long"
-        );
+        assert_ne!(section.wait_for_change(Duration::ZERO), Ok(false));
     }
 }

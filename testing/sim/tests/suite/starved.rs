@@ -836,6 +836,39 @@ fn no_short_wait_says_unchanged_after_a_change() {
 }
 
 #[test]
+fn a_wait_says_unchanged_only_on_the_word_of_the_root_and_all_its_homes() {
+    let lose_root: fn(&mut World) =
+        |world| [2, 3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    for (fault, word, lost) in [(lose_root, X, GroupId::Root), (lose_home_1, Y, GroupId::Home(1))] {
+        for mode in [Mode::Writing, Mode::ReadOnly] {
+            let (mut world, a, _) = stage();
+            let (mut attempt, _) = open_and_get(&mut world, a, mode, word);
+            fault(&mut world);
+            // A leader that is left may answer for a moment.
+            world.run_for(2 * SECOND);
+            let waited = world.perform(a, async move |_| attempt.wait_for_change(Duration::ZERO).await);
+            assert_eq!(waited, Err(Failure::Unavailable(lost)));
+        }
+    }
+}
+
+#[test]
+fn a_short_wait_outlasts_a_homes_silence_and_then_tells_the_truth() {
+    for is_changed in [false, true] {
+        let (mut world, a, b) = stage();
+        let mut attempt = world.perform(a, async |program| read_x_and_y(&program).await);
+        write(&mut world, b, if is_changed { Y } else { Z }, 1);
+        world.intercept(move |it| {
+            it.from == a && matches!(it.message, Message::ToHome(1, ..) | Message::WhoLeads(_))
+        });
+        let wait = world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_millis(10)).await);
+        world.run_for(5 * SECOND);
+        world.stop_intercepting();
+        assert_eq!(world.finish(wait), Ok(is_changed));
+    }
+}
+
+#[test]
 fn short_waits_see_a_change_through_faults() {
     let lose_a_watch: fn(&mut World) = |world| _ = world.stop_intercepting();
     let lose_a_home: fn(&mut World) = |world| {

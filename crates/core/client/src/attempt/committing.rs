@@ -11,7 +11,7 @@ use holdfast_wire::time::Time;
 use smallvec::SmallVec;
 
 use super::reading::{MAX_FETCH_BYTES, covering};
-use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, State, TOO_LARGE, Try};
+use super::{OUT_OF_MEMORY, PAGE_RECORD_BYTES, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
 use crate::port::{self, Commit, Done, Failure, News, Note, Port, STAMP_LIFE, Shares, Task, Whose};
 
@@ -102,7 +102,7 @@ impl<P: Port> Try<P> {
     }
 
     async fn confirm_reads(&mut self, fresh: bool) -> Result<(), Failure> {
-        if self.mode() == Mode::ReadOnly || self.this.reads.read().next().is_none() {
+        if self.is_read_only || self.this.reads.read().next().is_none() {
             return Ok(());
         }
         // Its reads hold at its stamp already. But an old stamp does not show that its epoch has lasted.

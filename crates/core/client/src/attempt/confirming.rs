@@ -22,6 +22,9 @@ const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 /// A look gives the homes the time of an outage, and as much again for each so many pages, which may have a narrow link to cross.
 const PAGES_PER_OUTAGE: usize = 1024;
 
+/// As many lines of one home as fit in a question.
+type List = (HomeId, Vec<Lines>);
+
 impl<P: Port> Try<P> {
     /// Brings everything that is at hand up to the start of the newest piece, and what is unread up to the last leap too.
     pub(super) async fn move_up(&mut self) -> Result<(), Failure> {
@@ -55,11 +58,8 @@ impl<P: Port> Try<P> {
     /// Asks whether the lines that were read, and are not known to hold at `target`, hold at `at`.
     fn confirmations(&self, target: Time, at: Time) -> Vec<Question> {
         let read_at = self.read_at();
-        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm {
-            read_at,
-            at,
-            lines,
-        })
+        let lists = self.lists_by_home(self.this.reads.read_until(target.previous()));
+        questions_on(lists, |lines| Query::Confirm { read_at, at, lines })
     }
 
     /// A time within every span that was read. A late one needs the least of the homes' memory.
@@ -68,18 +68,14 @@ impl<P: Port> Try<P> {
         self.shared.latest().clamp(from, until)
     }
 
-    fn questions_on(
-        &self,
-        lines: impl Iterator<Item = Lines>,
-        query: impl Fn(Vec<Lines>) -> Query,
-    ) -> Vec<Question> {
+    fn lists_by_home(&self, lines: impl Iterator<Item = Lines>) -> Vec<List> {
         let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
         lines
             .for_each(|lines| by_home.entry(self.this.slot_map.home_of(lines.page)).or_default().push(lines));
         let chunks = by_home
             .iter()
             .flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
-        chunks.map(|(home, lines)| Question::new(home, query(lines.to_vec()))).collect()
+        chunks.map(|(home, lines)| (home, lines.to_vec())).collect()
     }
 
     async fn confirm(&mut self, questions: Vec<Question>) -> Result<(), Failure> {
@@ -109,25 +105,21 @@ impl<P: Port> Try<P> {
 
     /// Waits until something that the try has read changes, and returns whether it did within `timeout`. If so the try
     /// has failed with a conflict, and its retry is a new section. A read-only try watches whole pages.
+    ///
+    /// It returns false only on the word of the root and of all those homes, for which it waits as any other call would.
     pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool, Failure> {
         self.check()?;
         let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
         let read_at =
             if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
-        let at = self.shared.latest_seen();
-        let watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch {
-            read_at,
-            at,
-            lines,
-        });
+        let lists = self.lists_by_home(self.this.reads.read().chain(pinned));
         // A second round would never get its turn.
-        if !(1..=MAX_QUESTIONS).contains(&watches.len()) || self.this.forgot_reads {
+        if !(1..=MAX_QUESTIONS).contains(&lists.len()) || self.this.forgot_reads {
             return Err(self.fail(Failure::Invalid(
                 "to wait for a change, a section must have read something, and under 256 MiB at 4,096 homes or fewer",
             )));
         }
-        let lists = Vec::from_iter(watches.iter().map(list_of));
-        let unchanged = match self.watch(watches, self.port.now().saturating_add(timeout)).await {
+        let unchanged = match self.watch(&lists, read_at, self.port.now().saturating_add(timeout)).await {
             // Silence says nothing: the homes may not even have the lists yet.
             Failure::Unavailable(_) | Failure::Overloaded => Box::pin(self.look(&lists, read_at)).await,
             failure => Err(failure),
@@ -143,33 +135,40 @@ impl<P: Port> Try<P> {
         }
     }
 
-    /// Fails with a conflict if a commit that has returned by now has changed these lines. It leaves out the homes that have stayed out of reach, so
-    /// that a try which polls goes on hearing from the others.
-    async fn look(&mut self, lists: &[(HomeId, Vec<Lines>)], read_at: Time) -> Result<(), Failure> {
-        // However short the timeout, there is time to do without the root and to find a home lost.
+    /// Fails with a conflict if a commit that has returned by now has changed these lines. While a group is silent, it goes on
+    /// watching at the others.
+    async fn look(&mut self, lists: &[List], read_at: Time) -> Result<(), Failure> {
+        // However short the timeout, there is time for a failover.
         let deadline = self.port.now().saturating_add(self.port.timeout().max(self.shared.timers.give_up));
         let pages: usize = lists.iter().map(|(_, lines)| lines.len()).sum();
-        let patience = self.shared.timers.outage * (1 + pages / PAGES_PER_OUTAGE) as u32;
-        let at = self.stamp_for_look().await?;
+        let mut patience = self.shared.timers.outage * (1 + pages / PAGES_PER_OUTAGE) as u32;
         loop {
-            self.this.lost_homes.retain(|&home| !self.shared.is_reachable(home));
-            let reachable = lists.iter().filter(|(home, _)| !self.this.lost_homes.contains(home));
-            let confirmations = reachable
-                .map(|(home, lines)| {
-                    Question::new(*home, Query::Confirm { read_at, at, lines: lines.clone() })
-                })
-                .collect();
             self.this.chosen_deadline = Some(deadline.min(self.port.now() + patience));
-            let silence = match self.ask(confirmations).await {
+            let silence = match self.confirm_now(lists, read_at).await {
                 Err(silence @ (Failure::Unavailable(_) | Failure::Overloaded)) => silence,
-                answers => return answers.map(drop),
+                answer => return answer,
             };
-            self.this.lost_homes =
-                lists.iter().map(|&(home, _)| home).filter(|&home| !self.shared.is_reachable(home)).collect();
-            if !self.has_time_for_another_look(deadline) {
-                return Err(silence);
+            patience += self.shared.timers.outage;
+            loop {
+                if !self.has_time_for_another_look(deadline) {
+                    let has_slept = self.shared.has_slept_through(&self.port, deadline);
+                    return Err(if has_slept { Failure::Conflict(None) } else { silence });
+                }
+                match self.watch(lists, read_at, self.port.now() + self.shared.timers.retry).await {
+                    Failure::Unavailable(_) | Failure::Overloaded => {}
+                    failure => return Err(failure),
+                }
+                if self.port.now() < deadline && lists.iter().all(|&(home, _)| self.shared.is_reachable(home))
+                {
+                    break;
+                }
             }
         }
+    }
+
+    async fn confirm_now(&mut self, lists: &[List], read_at: Time) -> Result<(), Failure> {
+        let at = self.stamp_for_look().await?;
+        self.ask(questions_on(lists.to_vec(), |lines| Query::Confirm { read_at, at, lines })).await.map(drop)
     }
 
     /// A request that has failed before its time, as with a revoked key, would only do so again.
@@ -177,21 +176,15 @@ impl<P: Port> Try<P> {
         self.this.chosen_deadline <= Some(self.port.now()) && self.port.now() < deadline
     }
 
-    /// Without the root nothing more commits, and the homes have by then heard of what did.
     async fn stamp_for_look(&mut self) -> Result<Time, Failure> {
-        self.this.chosen_deadline = Some(self.port.now() + self.shared.timers.outage);
         // A reader's own stamp must stay as it is.
         let caller = Caller::new(self.shared.new_try(), self.this.caller.epoch, self.age(), Role::Retry);
         self.end_look();
         self.this.look = Some(caller.number);
         let stamped = self.call(Task::Stamp { caller, fresh: false }).await;
         self.end_look();
-        match stamped {
-            Ok(Done::Stamp(at)) => Ok(at),
-            Ok(_) => unreachable!("a stamp was asked for"),
-            Err(Failure::Unavailable(_) | Failure::Overloaded) => Ok(self.shared.latest_seen()),
-            Err(failure) => Err(failure),
-        }
+        let Done::Stamp(at) = stamped? else { unreachable!("a stamp was asked for") };
+        Ok(at)
     }
 
     pub(super) fn end_look(&mut self) {
@@ -201,7 +194,9 @@ impl<P: Port> Try<P> {
     }
 
     /// Returns what has ended the wait.
-    async fn watch(&mut self, mut watches: Vec<Question>, end: Now) -> Failure {
+    async fn watch(&mut self, lists: &[List], read_at: Time, end: Now) -> Failure {
+        let at = self.shared.latest_seen();
+        let mut watches = questions_on(lists.to_vec(), |lines| Query::Watch { read_at, at, lines });
         self.this.chosen_deadline = Some(end);
         loop {
             watches = match self.ask(watches).await {
@@ -219,7 +214,6 @@ impl<P: Port> Try<P> {
     }
 }
 
-fn list_of(watch: &Question) -> (HomeId, Vec<Lines>) {
-    let Query::Watch { lines, .. } = &watch.query else { unreachable!("this is a watch") };
-    (watch.home, lines.clone())
+fn questions_on(lists: Vec<List>, query: impl Fn(Vec<Lines>) -> Query) -> Vec<Question> {
+    lists.into_iter().map(|(home, lines)| Question::new(home, query(lines))).collect()
 }

@@ -95,7 +95,7 @@ pub struct Try<P: Port> {
     joins_calls: bool,
     /// The section may not write, whichever way it reads.
     is_read_only: bool,
-    reader_may_claim: bool,
+    may_read_present: bool,
     /// In the process's totals.
     is_counted: bool,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
@@ -147,8 +147,6 @@ struct Progress {
     woken: bool,
     /// The record under which a wait is getting a stamp. It is still open if the wait's future was dropped.
     look: Option<port::TryNo>,
-    /// Those for which a look has waited in vain.
-    lost_homes: Vec<HomeId>,
     /// It has waited behind older sections for a busy line, holding nothing else.
     was_queued: bool,
     /// The try before it ran out of time at a home that is still out of reach. It will probably wait there too, so it claims nothing.
@@ -215,7 +213,6 @@ impl Progress {
             elections: shared.elections(),
             woken: false,
             look: None,
-            lost_homes: Vec::new(),
             was_queued: false,
             expects_outage: false,
             fetches_widely: false,
@@ -247,7 +244,7 @@ impl<P: Port> Try<P> {
             born: this.caller.age.born,
             joins_calls: false,
             is_read_only: mode == Mode::ReadOnly,
-            reader_may_claim: false,
+            may_read_present: false,
             is_counted: true,
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),

@@ -408,7 +408,8 @@ impl<P: Port> Try<P> {
     pub(super) fn latest(&self, claim: Claim) -> When {
         let at_least = self.shared.latest_seen().max(self.this.reads.newest);
         let yields = self.this.expects_outage || self.shared.limps() && !self.history.has_right_to_claim;
-        let claim = if yields || self.this.fetches_widely { Claim::Never } else { claim };
+        let claim =
+            if yields || self.this.fetches_widely || self.spares_writers() { Claim::Never } else { claim };
         When::Latest { at_least, age: self.this.caller.age, claim }
     }
 

@@ -1,7 +1,8 @@
 //! How a read-only section ends although the homes keep dropping the old versions that it needs.
 //!
 //! Its retry begins by fetching all that its earlier tries wanted, while its stamp is young. If it still loses, because it wants
-//! other pages each time, it reads as a writing section does, with claims. A read-only key may not hold writers up, and cannot do that.
+//! other pages each time, it reads the present as a writing section does, which a read-only key may not. It claims its lines, and so
+//! holds writers up, only once it has lost that way too.
 
 use std::collections::BTreeMap;
 
@@ -11,13 +12,15 @@ use super::{Mode, Try};
 use crate::port::{Failure, Port};
 
 const MAX_WANTED_PAGES: usize = 16 << 10;
-const LOSSES_BEFORE_CLAIMS: u32 = 3;
+const LOSSES_BEFORE_READING_THE_PRESENT: u32 = 3;
 
 #[derive(Default)]
 pub struct LostSnapshots {
     count: u32,
     /// Those with no election or move to blame. They would go on for ever, whereas faults end.
     calm_count: u32,
+    /// A try that read the present has lost too, with no fault to blame.
+    needs_claims: bool,
     wanted: BTreeMap<PageNo, LineMask>,
 }
 
@@ -32,9 +35,9 @@ impl LostSnapshots {
 }
 
 impl<P: Port> Try<P> {
-    /// Lets a read-only section turn to claims if it keeps losing. Its tries then have no [`Moment`](super::Moment).
-    pub fn allow_reader_to_claim(&mut self) {
-        self.reader_may_claim = true;
+    /// Lets a read-only section read the present if it keeps losing. Its tries then have no [`Moment`](super::Moment).
+    pub fn allow_reading_the_present(&mut self) {
+        self.may_read_present = true;
     }
 
     /// Whether an earlier try of the section has lost for want of old versions. This one then keeps all that it fetches.
@@ -63,11 +66,12 @@ impl<P: Port> Try<P> {
         let was_slow = self.port.now() >= self.this.began + self.shared.timers.failover;
         let was_calm = self.shared.elections() == self.this.elections
             && self.shared.slot_map().map_version == self.this.slot_map.map_version;
-        let has_claimed = self.is_read_only && self.mode() == Mode::Writing;
+        let read_present = self.is_read_only && self.mode() == Mode::Writing;
         let lost = &mut self.history.lost_snapshots;
         // It may have lost to its own thread's writes, as a snapshot never does. So the two ways take turns.
-        lost.calm_count -= u32::from(has_claimed);
-        if self.is_read_only && !has_claimed && self.this.lacks_versions && was_slow {
+        lost.calm_count -= u32::from(read_present);
+        lost.needs_claims |= read_present && was_calm;
+        if self.is_read_only && !read_present && self.this.lacks_versions && was_slow {
             lost.count += 1;
             lost.calm_count += u32::from(was_calm);
         }
@@ -82,7 +86,13 @@ impl<P: Port> Try<P> {
     }
 
     pub(super) fn next_mode(&self) -> Mode {
-        let claims = self.reader_may_claim && self.history.lost_snapshots.calm_count >= LOSSES_BEFORE_CLAIMS;
-        if self.is_read_only && !claims { Mode::ReadOnly } else { Mode::Writing }
+        let reads_present = self.may_read_present
+            && self.history.lost_snapshots.calm_count >= LOSSES_BEFORE_READING_THE_PRESENT;
+        if self.is_read_only && !reads_present { Mode::ReadOnly } else { Mode::Writing }
+    }
+
+    /// Whether it is a read-only section that may yet end without claims.
+    pub(super) fn spares_writers(&self) -> bool {
+        self.is_read_only && !self.history.lost_snapshots.needs_claims
     }
 }
