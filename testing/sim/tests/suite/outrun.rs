@@ -25,10 +25,7 @@ fn loaded(memory_budget_bytes: usize) -> (World, Peer, Peer) {
 
 fn loaded_with(mut setup: Setup) -> (World, Peer, Peer) {
     setup.stream_bytes_per_s = 1 << 20;
-    setup.storage.log_limit_bytes = Some(1 << 30);
-    setup.storage.max_segment_bytes = 1 << 20;
-    let (mut world, a, b) = stage_with(setup);
-    world.oracle = None;
+    let (mut world, a, b) = stage_for_bulk(setup);
     (0..PAGES).for_each(|page| write(&mut world, a, page * PAGE_BYTES as u64, 1));
     (world, a, b)
 }

@@ -5,16 +5,13 @@ use holdfast_sim::world::{Death, Limp, Program, Weather};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 
 use crate::outrun::return_with_an_empty_disk;
-use crate::stage::{run, stage_with};
+use crate::stage::{run, stage_for_bulk};
 
 const RUN_BYTES: usize = 64 << 10;
 
 /// Three nodes, each with all of so much data.
-pub fn filled(mut setup: Setup, data_bytes: u64) -> World {
-    setup.storage.log_limit_bytes = Some(1 << 30);
-    setup.storage.max_segment_bytes = 1 << 20;
-    let (mut world, writer, _) = stage_with(setup);
-    world.oracle = None;
+pub fn filled(setup: Setup, data_bytes: u64) -> World {
+    let (mut world, writer, _) = stage_for_bulk(setup);
     for at in (0..data_bytes).step_by(RUN_BYTES) {
         let body = async move |it: &mut Try<Program>| it.write(at, &[1; RUN_BYTES]);
         assert_eq!(

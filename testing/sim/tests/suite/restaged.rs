@@ -50,14 +50,8 @@ async fn use_any_line(attempt: &mut Try<Program>, rng: &mut SmallRng) -> Result<
     count_up(attempt, rng.random_range(0..1 << 17) * LINE_BYTES as u64).await
 }
 
-/// Its logs never fill, and nothing records each section.
-fn stage_for_load(mut setup: Setup) -> (World, Peer, Peer) {
-    setup.ceiling_step = 1 << 20;
-    setup.storage.log_limit_bytes = Some(1 << 30);
-    setup.storage.max_segment_bytes = 1 << 20;
-    let (mut world, a, b) = stage_with(setup);
-    world.oracle = None;
-    (world, a, b)
+fn stage_for_load(setup: Setup) -> (World, Peer, Peer) {
+    stage_for_bulk(Setup { ceiling_step: 1 << 20, ..setup })
 }
 
 /// After each round, every process waits up to so long for a core.

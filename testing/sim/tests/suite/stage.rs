@@ -30,6 +30,15 @@ pub fn stage_with(setup: Setup) -> (World, Peer, Peer) {
     stage_with_seed(setup, 1)
 }
 
+/// Its logs never fill, and no oracle records each section.
+pub fn stage_for_bulk(mut setup: Setup) -> (World, Peer, Peer) {
+    setup.storage.log_limit_bytes = Some(1 << 30);
+    setup.storage.max_segment_bytes = 1 << 20;
+    let (mut world, a, b) = stage_with(setup);
+    world.oracle = None;
+    (world, a, b)
+}
+
 pub fn stage_with_seed(setup: Setup, seed: u64) -> (World, Peer, Peer) {
     let mut world = World::new(setup, seed);
     await_whole(&mut world);
