@@ -8,6 +8,7 @@
 
 **Fix.** A writing try asks its first eight questions at once. It asks the rest together, 1,024 in a round trip: before it commits, before it waits for a change, and before its body's own error is believed.
 Meanwhile the try may change the answers itself, but each such step also gives the answer. A block that it frees was live. One that it allocates was free, so that allocation fails the try, or the late write would land in the new block.
+At first, questions that timed out together were asked again one by one, so a commit could wait many timeouts. Now it is `Unavailable`, unless the silent homes are known to be lost.
 
 **Cost.** After those eight, the error comes from the commit, the wait or the allocation, and a read before that gives zeros. Nothing of the try is saved. Each array still adds a line to what the try reads.
 In two runs on three cores, 40,000 arrays took 0.13 to 0.14 s, and 150,000 took 0.44 to 0.66 s. Unchecked stores took 0.04 to 0.06 s for either.
@@ -16,4 +17,4 @@ In two runs on three cores, 40,000 arrays took 0.13 to 0.14 s, and 150,000 took 
 Its reads are believed with no commit, so a later question would let a destroyed array pass for zeros. At the end of a long body, the snapshot may also be too old to ask. No fix was built for it.
 
 **Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, and `so_is_one_among_many_that_are_live` tries each ending on a destroyed one.
-`cache::so_do_read_only_reads_of_their_zeros` is expected to fail.
+`a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::so_do_read_only_reads_of_their_zeros` is expected to fail.

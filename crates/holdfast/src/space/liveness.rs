@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::OneCall;
 use super::heap::offset_of;
 use crate::heap::allocator::rounded;
 use crate::heap::memory::{Bytes, Memory};
@@ -106,14 +107,27 @@ impl AsyncSection {
         Box::pin(self.ask_postponed()).await
     }
 
+    /// Those of homes that are not lost, within one timeout.
+    async fn fetch_headers(&mut self, blocks: &[u64]) -> Result<()> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let mut headers = Vec::from_iter(blocks.iter().filter_map(|&offset| section.header_to_fetch(offset)));
+        headers.dedup_by_key(|header| header.end);
+        while !section.reach(&headers).await? {
+            let count = headers.len();
+            headers.retain(|header| section.is_reachable(header.start));
+            if headers.len() == count {
+                // The time is up, which fails a prefetch.
+                return Memory::prefetch(*section, &headers).await;
+            }
+        }
+        Ok(())
+    }
+
     async fn ask_postponed(&mut self) -> Result<()> {
         self.time_each_step();
         while !self.heap.liveness.postponed.is_empty() {
             let step = Vec::from_iter(self.heap.liveness.postponed.iter().copied().take(QUESTIONS_PER_STEP));
-            let mut headers = Vec::from_iter(step.iter().filter_map(|&offset| self.header_to_fetch(offset)));
-            headers.dedup_by_key(|header| header.end);
-            headers.retain(|header| self.is_reachable(header.start));
-            self.reach(&headers).await?;
+            self.fetch_headers(&step).await?;
             for offset in step {
                 let addr = Addr::at_offset(offset);
                 if self.ask_if_freed(addr).await? {

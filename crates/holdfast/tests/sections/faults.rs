@@ -4,6 +4,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use holdfast::collections::Array;
+
 use super::*;
 
 const ACCOUNTS: u64 = 16;
@@ -182,8 +184,7 @@ fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
         let space = attach(&cluster);
         space.set_timeout(Duration::from_secs(60));
         let len = 2 * STRIPE as usize;
-        let create =
-            |_| space.run(|section| holdfast::collections::Array::<u8>::create(section, len)).unwrap();
+        let create = |_| space.run(|section| Array::<u8>::create(section, len)).unwrap();
         let array = (0..100).map(create).find(|array| space.home_of(array.addr()) == Some(1)).unwrap();
         let leader = cluster.leader_of(1);
         if is_hung {
@@ -194,6 +195,39 @@ fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
         assert_eq!(space.run_read_only(|section| array.get(section, len - 1)), Ok(0));
         assert_eq!(space.run(|section| array.set(section, len - 1, &7)), Ok(()));
     }
+}
+
+/// The first home of many arrays hangs after a try has written their last elements, which lie elsewhere.
+/// Returns the commit's result, and how often it waited.
+fn commit_to_arrays_of_a_hung_home(timeout: Duration) -> (Result<(), Error>, u32) {
+    const LEN: usize = 2 * STRIPE as usize;
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let [creator, space] = [attach(&cluster), attach(&cluster)];
+    let beginning_at = |home, count| {
+        let arrays = std::iter::repeat_with(|| creator.run(|it| Array::<u8>::create(it, LEN)).unwrap());
+        Vec::from_iter(arrays.filter(|array| space.home_of(array.addr()) == Some(home)).take(count))
+    };
+    let [checked_at_once, arrays] = [beginning_at(0, 8), beginning_at(1, 20)];
+    let leader = cluster.leader_of(1);
+    let mut section = space.begin().unwrap();
+    checked_at_once.iter().for_each(|array| array.set(&mut section, 0, &7).unwrap());
+    arrays.iter().for_each(|array| array.set(&mut section, LEN - 1, &7).unwrap());
+    cluster.pause(leader);
+    space.set_timeout(timeout);
+    let before = section.footprint().round_trips;
+    (section.commit(), section.footprint().round_trips - before)
+}
+
+#[test]
+fn so_are_those_of_many_arrays() {
+    assert_eq!(commit_to_arrays_of_a_hung_home(Duration::from_secs(60)).0, Ok(()));
+}
+
+/// The timeout is too short to find the home lost.
+#[test]
+fn a_commit_does_not_wait_out_its_timeout_for_each_array() {
+    let (result, waits) = commit_to_arrays_of_a_hung_home(Duration::from_millis(20));
+    assert!(waits <= 3, "the commit waited {waits} times for {result:?}");
 }
 
 #[test]
