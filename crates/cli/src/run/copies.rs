@@ -88,7 +88,7 @@ impl<'a> Copies<'a> {
             most_restarts,
             copies,
             failure: None,
-            input: Input::find()?,
+            input: Input::find(site.job.is_none())?,
             judge_at: now,
             look_at: now + LOOK_INTERVAL,
             replaced: Vec::new(),
@@ -154,7 +154,7 @@ impl<'a> Copies<'a> {
             Launch::start(self.site, &copy.machine, self.program, &cluster.folder(), &copy.key, |command| {
                 command.env("HOLDFAST_RANK", rank.to_string()).env("HOLDFAST_COPIES", count.to_string());
                 if rank == 0 {
-                    self.input.give_to(command, self.site.job.is_none())?;
+                    self.input.give_to(command)?;
                 }
                 Ok(())
             });

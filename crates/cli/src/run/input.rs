@@ -17,7 +17,7 @@ use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
-use super::terminal::Reads;
+use super::terminal::{self, Reads};
 use crate::folder::TICK;
 
 const MOST_KEPT_MIB: usize = 64;
@@ -27,7 +27,7 @@ pub enum Input {
     Terminal(Option<Reads>),
     /// A file or a device, and where it stood if it has a position.
     File(File, Option<u64>),
-    /// A pipe or a socket, which can be read only once. A thread has it while a copy runs.
+    /// A pipe, a socket, or in a job a terminal, which can be read only once. A thread has it while a copy runs.
     Stream(Option<Stream>, Option<Feeder>),
 }
 
@@ -36,6 +36,8 @@ pub struct Stream {
     /// All that was read, unless it `has_forgotten`.
     kept: Vec<u8>,
     has_forgotten: bool,
+    /// None unless it is a terminal, which tells of its end only once.
+    is_typing_over: Option<bool>,
 }
 
 pub struct Feeder {
@@ -44,27 +46,35 @@ pub struct Feeder {
 }
 
 impl Input {
-    pub fn find() -> io::Result<Input> {
-        if stdin().is_terminal() {
-            return Ok(Input::Terminal(None));
-        }
+    pub fn find(is_local: bool) -> io::Result<Input> {
+        let stream = |source, is_typing_over| {
+            Input::Stream(
+                Some(Stream { source, kept: Vec::new(), has_forgotten: false, is_typing_over }),
+                None,
+            )
+        };
         let mut source = File::from(stdin().as_fd().try_clone_to_owned()?);
+        if source.is_terminal() {
+            return Ok(match is_local {
+                true => Input::Terminal(None),
+                false => stream(terminal::open_without_waits().unwrap_or(source), Some(false)),
+            });
+        }
         let kind = source.metadata()?.file_type();
         if kind.is_fifo() || kind.is_socket() {
-            return Ok(Input::Stream(Some(Stream { source, kept: Vec::new(), has_forgotten: false }), None));
+            return Ok(stream(source, None));
         }
         let start = source.stream_position().ok();
         Ok(Input::File(source, start))
     }
 
-    pub fn give_to(&mut self, command: &mut Command, is_local: bool) -> io::Result<()> {
+    pub fn give_to(&mut self, command: &mut Command) -> io::Result<()> {
         match self {
             // Only our group may read the terminal.
-            Input::Terminal(reads) if is_local => {
+            Input::Terminal(reads) => {
                 *reads = Reads::watch();
                 command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
             }
-            Input::Terminal(_) => {}
             Input::File(file, _) => _ = command.stdin(file.try_clone()?),
             Input::Stream(stream, feeder) => {
                 let (reader, pipe) = io::pipe()?;
@@ -169,6 +179,9 @@ impl Sink {
 impl Stream {
     fn feed(&mut self, sink: &Sink) -> io::Result<()> {
         sink.write(&self.kept)?;
+        if self.is_typing_over.is_some() {
+            return self.pass_typing_on(sink);
+        }
         while self.kept.len() < PIPE_BYTES {
             if self.offer(sink)? == 0 {
                 return Ok(());
@@ -190,6 +203,24 @@ impl Stream {
         self.has_forgotten = true;
         let pass_on = || splice(&self.source, None, &sink.pipe, None, PIPE_BYTES, SpliceFlags::NONBLOCK);
         while sink.transfer(&self.source, pass_on)? > 0 {}
+        Ok(())
+    }
+
+    /// In the background it takes nothing, since that is the shell's.
+    fn pass_typing_on(&mut self, sink: &Sink) -> io::Result<()> {
+        let mut buffer = vec![0; PIPE_BYTES];
+        while self.is_typing_over == Some(false) {
+            sink.wait_for(&self.source, PollFlags::IN)?;
+            match terminal::is_in_foreground().then(|| rustix::io::read(&self.source, &mut buffer[..])) {
+                None | Some(Err(Errno::AGAIN | Errno::INTR)) => thread::sleep(TICK),
+                Some(Ok(0) | Err(Errno::IO)) => self.is_typing_over = Some(true),
+                Some(count) => {
+                    let typed = &buffer[..count?];
+                    self.kept.extend(typed);
+                    sink.write(typed)?;
+                }
+            }
+        }
         Ok(())
     }
 

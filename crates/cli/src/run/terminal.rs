@@ -1,8 +1,10 @@
 //! Tells whether a copy may have read from the terminal, which cannot give its successor the same.
 
-use std::io::stdin;
+use std::fs::File;
+use std::io::{self, stdin};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -37,8 +39,13 @@ impl Reads {
     }
 }
 
+/// Our terminal, with reads that do not wait if another reader was quicker. Another user's may not open.
+pub fn open_without_waits() -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open("/proc/self/fd/0")
+}
+
 /// Also if the terminal does not control this process, since then nothing keeps the copy from reading.
-fn is_in_foreground() -> bool {
+pub fn is_in_foreground() -> bool {
     // SAFETY: neither call has conditions.
     unsafe { [-1, libc::getpgrp()].contains(&libc::tcgetpgrp(stdin().as_raw_fd())) }
 }
