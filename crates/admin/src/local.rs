@@ -120,6 +120,9 @@ pub struct LocalNodes {
     /// Off by default, since it needs `setpriv`. Turn it on where the process that starts the nodes also works on the space.
     /// In the tests it took a large read from 5.5 to 9.4 s down to about 1 s: journal/bug-large-read-times-out.md.
     pub avoids_fork: bool,
+    /// The nodes name their files through their working directory, so that they outlast a rename of the folder. Off by default, since
+    /// their messages then have such paths too. See journal/bug-up-rename-kills-cluster.md.
+    pub outlasts_renames: bool,
     children: BTreeMap<NodeId, Child>,
     starter: Sender<(Command, Sender<io::Result<Child>>)>,
 }
@@ -140,6 +143,7 @@ impl LocalNodes {
             folder,
             extra_args: Vec::new(),
             avoids_fork: false,
+            outlasts_renames: false,
             children: BTreeMap::new(),
             starter,
         }
@@ -175,8 +179,13 @@ impl LocalNodes {
         } else {
             tie_to_starter(&mut command);
         }
-        command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder));
-        command.args(["--id", &node.to_string()]).arg("--dir").arg(self.dir(node)).args(&self.extra_args);
+        let mut folder = self.folder.as_path();
+        if self.outlasts_renames {
+            command.current_dir(folder);
+            folder = Path::new("/proc/self/cwd");
+        }
+        command.arg("node").arg("--cluster").arg(cluster_file_in(folder)).args(["--id", &node.to_string()]);
+        command.arg("--dir").arg(folder.join(format!("node{node}"))).args(&self.extra_args);
         // All of this cluster is in its folder, so no marker is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
         command.stdout(log.try_clone()?).stderr(log);
@@ -215,12 +224,9 @@ impl LocalNodes {
         }
     }
 
-    /// Follows a rename of the folder. Kills the nodes that run, and returns them.
-    pub fn move_to(&mut self, folder: &Path) -> Vec<NodeId> {
+    /// Follows a rename of the folder.
+    pub fn move_to(&mut self, folder: &Path) {
         self.folder = folder.into();
-        let running = self.children.keys().copied().collect();
-        self.kill_all();
-        running
     }
 
     /// The nodes that have ended without our doing since the last call.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -116,7 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Later the file may have been replaced, and it is the new one that a restart must run.
     let program = crate::options::own_path()?;
-    let Some(id) = args.id else { return run_all(&program, &args) };
+    let Some(id) = args.id else { return run_all(&args) };
     let stop_signals = args.stop_signals();
     let options = holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
@@ -175,7 +175,7 @@ enum Ward {
 
 /// The nodes end with this process. One that dies is started again. If all refuse to start this process exits, so that such a
 /// machine says so.
-fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
+fn run_all(args: &Args) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let nodes = file.nodes();
     let first = holdfast_transport::local_node(&nodes).context(
@@ -188,7 +188,7 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         "every node of this machine was removed. After `holdfast add`, copy the file again"
     );
     let start = |id: NodeId| {
-        let mut command = Command::new(program);
+        let mut command = Command::new(crate::options::own_path()?);
         command.args(std::env::args_os().skip(1)).args(["--id", &id.to_string(), "--dir"]);
         let child = tie_to_starter(command.arg(args.dir.join(format!("node{id}")))).spawn();
         child.with_context(|| format!("cannot start node {id}"))

@@ -45,6 +45,12 @@ pub fn describe_nodes(addresses: &[String], domains: Vec<String>) -> anyhow::Res
 
 /// The path by which this program was started. Unlike `current_exe` it keeps its links, since an upgrade may turn one.
 pub fn own_path() -> io::Result<PathBuf> {
+    let path = path_of_start()?;
+    // A folder above it may have been renamed.
+    Ok(std::env::current_exe().ok().filter(|now| !path.exists() && now.exists()).unwrap_or(path))
+}
+
+fn path_of_start() -> io::Result<PathBuf> {
     // SAFETY: `getauxval` has no conditions.
     let name = unsafe { libc::getauxval(libc::AT_EXECFN) } as *const libc::c_char;
     // SAFETY: the kernel has put a string there, which lasts as long as the process.

@@ -99,6 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     copied::note_in_use(&args.dir);
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
+    nodes.outlasts_renames = true;
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
@@ -119,8 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         thread::sleep(TICK);
         seal.tend();
         if handle.follow(&mut name) {
-            // The nodes know their files by path.
-            dead.extend(nodes.move_to(&name).into_iter().map(|node| (node, Instant::now())));
+            nodes.move_to(&name);
         }
         tend(&mut nodes, &mut dead, !args.no_restart);
     }
@@ -203,6 +203,9 @@ fn tend(nodes: &mut LocalNodes, dead: &mut Vec<(NodeId, Instant)>, restart: bool
         }
         *due = Instant::now() + RESTART_AFTER;
         tracing::info!("starting node {node} again");
+        if let Ok(program) = crate::options::own_path() {
+            nodes.program = program;
+        }
         nodes.start(*node).inspect_err(|error| tracing::error!("cannot start it: {error}")).is_err()
     });
 }

@@ -121,6 +121,9 @@ fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
     let node = pid_in(&folder.join("first"), "node0").unwrap();
     crate::run::shell(folder, "mv first renamed; cp -aT renamed first || true");
     let renamed = folder.join("renamed");
+    count(&attach(&renamed), 0);
+    assert!(is_running(&node));
+    kill_process(node, Signal::KILL).unwrap();
     eventually("its node follows", || pid_in(&renamed, "node0").is_some_and(|pid| pid != node));
     succeeds(&renamed, "status --cluster cluster.toml --wait 60");
     count(&attach(&renamed), 1);
@@ -147,6 +150,41 @@ fn a_copy_runs_beside_its_original() {
     holdfast_known::known_issue("up-keeps-its-ports", "already running from another folder", || {
         succeeds(folder, "up --dir copy --detach");
     });
+}
+
+#[test]
+fn a_cluster_heals_and_is_saved_after_a_rename_of_the_folder_that_has_the_command() {
+    for words in ["up --dir project/state", "run --dir project/state -- sleep 1000"] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        crate::run::shell(
+            folder,
+            &format!("mkdir project; ln -s '{}' project/holdfast", holdfast_testbed::binary().display()),
+        );
+        let mut line = std::process::Command::new(folder.join("project/holdfast"));
+        crate::tie_to_starter(line.args(words.split(' ')).current_dir(folder).env_remove("SLURM_JOB_ID"));
+        let parent = Background(line.spawn().unwrap());
+        let serves =
+            |name: &str| holdfast::Space::attach(folder.join(name).join("state/cluster.toml")).is_ok();
+        // The second child of a run is its program.
+        let has_started = || match words.starts_with("up") {
+            true => folder.join("project/state/node0/in-use").exists(),
+            false => crate::children_of(Pid::from_child(&parent.0)).len() == 2,
+        };
+        eventually("it serves", || has_started() && serves("project"));
+        crate::run::shell(folder, "mv project renamed");
+        let first_child = |&pid: &Pid| {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+            let lists =
+                String::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("children"))));
+            Pid::from_raw(lists.split(' ').next()?.parse().ok()?)
+        };
+        let node = std::iter::successors(Some(Pid::from_child(&parent.0)), first_child).last().unwrap();
+        kill_process(node, Signal::KILL).unwrap();
+        eventually("it has gone", || !is_running(&node));
+        succeeds(folder, "status --cluster renamed/state/cluster.toml --wait 60");
+        assert_contains(&succeeds(folder, "down --dir renamed/state"), "Stopped");
+    }
 }
 
 /// The parent of a new cluster's only node.
