@@ -174,6 +174,9 @@ fn a_loads_first_allocation_has_one_timeout() {
     let began = Instant::now();
     assert!(matches!(load.alloc(64, Addr::NULL), Err(Error::Unavailable(_))));
     assert!(began.elapsed() < 2 * space.timeout());
+    holdfast_known::known_race("load-step-passes-timeout", "past its timeout", || {
+        assert!(began.elapsed() < space.timeout() + Duration::from_millis(500), "it waited past its timeout")
+    });
 }
 
 /// That home is the one which knows whether the array was destroyed.
