@@ -1,11 +1,14 @@
 //! The collections on a real cluster: against std's as models, and under contention.
 
+#[path = "sections/long_claims.rs"]
+mod long_claims;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use holdfast::collections::{Array, Cursor, Map, Queue, ShardedQueue, StringMap};
-use holdfast::{Addr, Error, Plain, Ptr, Result, Section, Space};
+use holdfast::{Addr, Error, Options, Plain, Ptr, Result, Section, Space};
 use holdfast_testbed::Cluster;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -193,10 +196,7 @@ fn the_work_of_idle_workers_grows_no_faster_than_their_number() {
 fn an_idle_worker_does_not_wait_for_its_own_claims() {
     let cluster = Cluster::start(1, 4);
     let bound = Duration::from_secs(60);
-    let mut options = holdfast::Options::default();
-    options.claim_bound.first = bound;
-    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
-    space.set_timeout(2 * bound);
+    let space = long_claims::attach(&cluster, bound);
     let queue = run(&space, |section| ShardedQueue::<u32>::create(section, 100));
     let began = Instant::now();
     let pop_after_losses = |section: &mut Section| match section.tries() {

@@ -1,11 +1,14 @@
 //! A loader that goes on after its record was taken from it, at each of its steps.
 
+#[path = "../../../tests/sections/long_claims.rs"]
+mod long_claims;
+
 use std::time::{Duration, Instant};
 
 use holdfast_testbed::Cluster;
 
 use super::*;
-use crate::{Addr, SPACE_BASE, block_on};
+use crate::{Addr, Options, SPACE_BASE, block_on};
 
 const LEN: usize = 1 << 20;
 
@@ -73,10 +76,7 @@ fn only_one_copy_of_a_process_saves_its_chunks() {
 fn a_load_does_not_wait_for_its_own_claims() {
     let cluster = Cluster::start(1, 2);
     let bound = Duration::from_secs(60);
-    let mut options = crate::Options::default();
-    options.claim_bound.first = bound;
-    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
-    space.set_timeout(2 * bound);
+    let space = long_claims::attach(&cluster, bound);
     let began = Instant::now();
     let build = |load: &mut Section| {
         load.alloc(LEN, Addr::NULL)?;
