@@ -6,8 +6,8 @@
 
 **Cause.** The system says that a terminal was read, but not by whom. Since the shell reads while a run is suspended, all reads then passed for the shell's.
 
-**Fix.** They count as the copy's if the run was in the foreground at the copy's start or end, or was continued between them. The run then fails, and says why.
+**Fix.** They count as the copy's if the run was in the foreground at the copy's start or end, or was continued between them. The run then fails if the successor reads, and says why.
 
-**Cost.** After Ctrl-Z or `fg`, a killed copy 0 is not restarted even if only the shell has read. With `</dev/null` it is.
+**Cost.** After Ctrl-Z or `fg`, a restarted copy 0 [may not read its input](bug-others-typing-stops-restart.md), even if only the shell had read.
 
 **Test.** The case `terminal-torn-after-suspend`.

@@ -56,6 +56,7 @@ pub struct Surveyor {
     layout: Layout,
     pub(crate) view: View,
     first_view: View,
+    cluster: ClusterFile,
     /// What most of the nodes that answered last had.
     history: History,
     /// The histories whose views have accounted for every node of the cluster file. They go before any majority.
@@ -80,6 +81,7 @@ impl Surveyor {
             endpoint: Endpoint::for_command(cluster)?,
             layout: cluster.layout.clone(),
             first_view: view.clone(),
+            cluster: cluster.clone(),
             view,
             history: History::default(),
             complete: Vec::new(),
@@ -177,7 +179,11 @@ impl Surveyor {
                 for node in silent {
                     answers[node as usize] = self.explain_silence(node);
                 }
-                return (Survey { view: self.view.clone(), answers, heard_by_peers: Vec::new() }, has_view);
+                let mut view = self.view.clone();
+                if !self.cluster.salvage {
+                    self.cluster.readdress(&mut view.nodes);
+                }
+                return (Survey { view, answers, heard_by_peers: Vec::new() }, has_view);
             }
             if now >= ask_at {
                 self.ask(&silent, all_with_view);

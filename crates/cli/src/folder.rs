@@ -48,6 +48,11 @@ impl OpenFolder {
         fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd())).ok().filter(|it| it.exists())
     }
 
+    /// A path to it for this user's other processes on this machine, while it is open.
+    pub fn lasting_path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd()).into()
+    }
+
     /// Makes `known` its present name, and returns whether that was another.
     pub fn follow(&self, known: &mut PathBuf) -> bool {
         let Some(now) = self.path().filter(|it| it != known) else { return false };

@@ -204,7 +204,12 @@ fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -
         "{} has become another cluster's file, and is left alone",
         cluster.path.display()
     );
-    let added = &view.nodes[file.layout.nodes.len()..];
+    let mut added = view.nodes[file.layout.nodes.len()..].to_vec();
+    // A copied cluster's nodes stay listed at the addresses that their directories remember.
+    let listed = file.added.iter().zip(file.nodes().split_off(file.layout.nodes.len()));
+    for (node, (first, _)) in added.iter_mut().zip(listed).filter(|(node, (_, now))| **node == *now) {
+        node.clone_from(first);
+    }
     let removed =
         Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));
     let ordered_at = view.ordered_at.max(first_read.ordered_at);
@@ -213,7 +218,7 @@ fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -
         file.ordered_at = ordered_at;
     }
     if file.added.len() <= added.len() && (file.added != added || file.removed != removed) {
-        file.added = added.to_vec();
+        file.added = added;
         file.removed = removed;
         file.update(&cluster.path)?;
     } else if is_later && let Err(error) = file.update(&cluster.path) {

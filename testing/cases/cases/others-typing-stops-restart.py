@@ -3,8 +3,6 @@ that terminal. The program never reads its input. It is killed once, and must be
 import pty
 from lab import *
 
-KNOWN = ("others-typing-stops-restart", "was not restarted")
-
 
 def main(turn):
     Path("copy.sh").write_text("[ -e started ] || { touch started; until [ -e typed ]; do sleep 0.1; done; kill -9 $$; }")

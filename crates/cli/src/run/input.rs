@@ -17,14 +17,18 @@ use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
-use super::terminal::{self, Reads};
+use super::terminal::{self, Reads, Trap};
 use crate::folder::TICK;
 
 const MOST_KEPT_MIB: usize = 64;
 const PIPE_BYTES: usize = 1 << 20;
+const TYPED_IS_GONE: &str =
+    "what it may have read from the terminal cannot be read again. Give it a file or /dev/null instead";
 
 pub enum Input {
     Terminal(Option<Reads>),
+    /// An earlier copy may have read from the terminal.
+    TornTerminal(Arc<Trap>),
     /// A file or a device, and where it stood if it has a position.
     File(File, Option<u64>),
     /// A pipe, a socket, or in a job a terminal, which can be read only once. A thread has it while a copy runs.
@@ -75,6 +79,7 @@ impl Input {
                 *reads = Reads::watch();
                 command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
             }
+            Input::TornTerminal(trap) => trap.set_for(command)?,
             Input::File(file, _) => _ = command.stdin(file.try_clone()?),
             Input::Stream(stream, feeder) => {
                 let (reader, pipe) = io::pipe()?;
@@ -94,8 +99,9 @@ impl Input {
         Ok(())
     }
 
-    /// Call when the copy has ended. Fails if what it took for the input's end was an error.
+    /// Call when the copy has ended. Fails if what it took for the input's end was an error, or if it wanted what is gone.
     pub fn take_back(&mut self) -> anyhow::Result<()> {
+        ensure!(!matches!(self, Input::TornTerminal(trap) if trap.is_sprung()), TYPED_IS_GONE);
         // A restarted copy has a position of its own, and whoever reads our input next goes on from there.
         if let Input::File(file, Some(_)) = self
             && let Ok(position) = file.stream_position()
@@ -115,10 +121,10 @@ impl Input {
     /// Fails if the next copy cannot have all that the last one was given.
     pub fn rewind(&mut self) -> anyhow::Result<()> {
         match self {
-            Input::Terminal(reads) => ensure!(
-                !reads.as_ref().is_some_and(Reads::are_seen),
-                "what it may have read from the terminal cannot be read again. Give it a file or /dev/null instead"
-            ),
+            Input::Terminal(Some(reads)) if reads.are_seen() => {
+                *self = Input::TornTerminal(Trap::new().context(TYPED_IS_GONE)?);
+            }
+            Input::Terminal(_) | Input::TornTerminal(_) => {}
             Input::File(file, start) => {
                 // With a position of its own, which no surviving child of the last copy can move.
                 if let Ok(again) = File::open("/proc/self/fd/0") {

@@ -6,10 +6,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::ensure;
 use holdfast_admin::Surveyor;
 use holdfast_transport::ClusterFile;
+
+use crate::folder::OpenFolder;
 
 pub const NODES_FILE: &str = "nodes.toml";
 pub const COPY_PREFIX: &str = "copy-key-";
@@ -26,6 +29,13 @@ pub fn copies_files(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
         }
     }
     Ok(files)
+}
+
+/// Lets the command find its key's `file` after a rename too, for as long as the result is kept.
+pub fn keep_in_reach(file: &Path, command: &mut Command) -> Option<OpenFolder> {
+    let folder = OpenFolder::open(file.parent()?).ok()?;
+    command.env(ClusterFile::LASTING_PATH_VARIABLE, folder.lasting_path().join(file.file_name()?));
+    Some(folder)
 }
 
 /// Replaces each key by one of the operator's newest secret.

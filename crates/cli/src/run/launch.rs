@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::site::{Site, Task};
 use super::witness::{Report, report_path};
+use crate::folder::OpenFolder;
 use crate::options::own_path;
 
 /// What the names of all copies' steps begin with.
@@ -25,6 +26,7 @@ pub struct Launch {
     pub task: Task,
     /// The name of its key's file.
     key: String,
+    _keys_folder: Option<OpenFolder>,
     /// What its [witness](super::witness) said last. Outside a job there is none, since the run is the copy's parent.
     report: Option<Report>,
     looks: u32,
@@ -64,6 +66,7 @@ impl Launch {
     ) -> anyhow::Result<Launch> {
         let report = site.job.as_ref().map(|_| Report::default());
         let mut command;
+        let mut keys_folder = None;
         if let Some(report) = report {
             let path = report_path(&folder.join(key));
             let written = File::create(&path).and_then(|file| report.write(&file));
@@ -73,11 +76,13 @@ impl Launch {
         } else {
             command = site.command(machine, &kind(key), &program[0]);
             command.args(&program[1..]);
+            keys_folder = super::keys::keep_in_reach(&folder.join(key), &mut command);
         }
         prepare(command.env("HOLDFAST_CLUSTER", folder.join(key)))?;
         Ok(Launch {
             task: site.spawn(&mut command)?,
             key: key.into(),
+            _keys_folder: keys_folder,
             report,
             looks: 0,
             idle_looks: 0,
@@ -134,6 +139,7 @@ mod tests {
         let mut launch = Launch {
             task,
             key: key.into(),
+            _keys_folder: None,
             report: Some(Report::default()),
             looks: 0,
             idle_looks: 0,
@@ -157,7 +163,8 @@ mod tests {
         while task.exit().is_none() {
             std::thread::yield_now();
         }
-        let mut launch = Launch { task, key, report, looks: 0, idle_looks: 0, was_listed: false };
+        let mut launch =
+            Launch { task, key, _keys_folder: None, report, looks: 0, idle_looks: 0, was_listed: false };
         for _ in 0..LOOKS_AFTER_REFUSAL {
             assert!(launch.end(folder.path()).is_none());
             launch.look(folder.path(), &[], true);

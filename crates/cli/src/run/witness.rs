@@ -82,6 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&args.program[0]);
     tie_to_starter(command.args(&args.program[1..]));
     command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
+    let _keys_folder = super::keys::keep_in_reach(&args.report.with_extension("toml"), &mut command);
     let spawned = command.spawn();
     let mut child =
         spawned.inspect_err(|error| tracing::error!("cannot run {}: {error}", args.program[0].display()));

@@ -7,22 +7,25 @@ use std::path::{Path, PathBuf};
 use std::{io, thread};
 
 use anyhow::ensure;
-use holdfast_admin::local::cluster_file_in;
-use holdfast_transport::ClusterFile;
+use holdfast_admin::local::{cluster_file_in, loopback};
+use holdfast_transport::{ClusterFile, split_address};
 
 use crate::folder::{TICK, write_json};
-use crate::owner::{Owner, Relation, break_hard_links, node_directories};
+use crate::owner::{Owner, Relation, node_directories};
 use crate::seal;
 
 const OWNER_FILE: &str = "up.json";
 /// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
 const IN_USE_FILE: &str = "in-use";
+/// The cluster is past level 1, so no program of release 0.2 attaches to it. Those refuse a file with new addresses.
+const MOVABLE_FILE: &str = "up.movable";
 /// An `up` that has just let go of its folder may have yet to let go of the name.
 const TRIES_FOR_NAME: u32 = 20;
 
-/// Of all folders with this cluster, only one on the machine gets this at a time.
+/// Of all folders with this cluster at these addresses, only one on the machine gets this at a time.
 pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
-    let name = SocketAddr::from_abstract_name(format!("holdfast-up-{}", file.id))?;
+    let port = split_address(&file.nodes()[0].address).map_or(0, |(_, port)| port);
+    let name = SocketAddr::from_abstract_name(format!("holdfast-up-{}-{port}", file.id))?;
     for _ in 0..TRIES_FOR_NAME {
         match UnixDatagram::bind_addr(&name) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => thread::sleep(TICK),
@@ -32,8 +35,8 @@ pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
     Ok(None)
 }
 
-/// Refuses a copy that may be torn, and gives a whole one a secret of its own.
-pub fn take_over(dir: &Path, file: &mut ClusterFile) -> anyhow::Result<()> {
+/// Refuses a copy that may be torn, and gives a whole one a secret of its own, and ports, from `port` on if that is given.
+pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyhow::Result<()> {
     let path = dir.join(OWNER_FILE);
     let owner: Option<Owner> = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
     if let Some(owner) = &owner {
@@ -50,11 +53,16 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile) -> anyhow::Result<()> {
         );
         if relation == Relation::Copy {
             tracing::warn!("this is a copy of {}, whose keys do not open it", owner.path.display());
-            file.draw_own_secret();
+            let nodes = file.nodes();
+            let may_move = dir.join(MOVABLE_FILE).exists()
+                && nodes.iter().all(|it| it.machine() == loopback(0).machine());
+            match may_move && port.is_none_or(|it| loopback(it) != nodes[0]) {
+                true => file.set_apart_at(super::addresses(port, nodes.len())?),
+                false => file.draw_own_secret(),
+            }
             file.save(cluster_file_in(dir))?;
         }
     }
-    break_hard_links(dir)?;
     let here = Owner::of(dir)?;
     // A cluster starts on a full disk too.
     if owner.as_ref() != Some(&here)
@@ -71,6 +79,12 @@ fn in_use_files(dir: &Path) -> impl Iterator<Item = PathBuf> {
 
 pub fn note_in_use(dir: &Path) {
     in_use_files(dir).for_each(|path| _ = File::create(path));
+}
+
+pub fn note_level(dir: &Path, level: u32) {
+    if level > 1 {
+        let _ = File::create(dir.join(MOVABLE_FILE));
+    }
 }
 
 pub fn note_stopped(dir: &Path) {

@@ -15,8 +15,9 @@ use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
-use holdfast_admin::{NodeState, PortBook, SurveyError, Surveyor};
+use holdfast_admin::{NodeState, PortBook, Status, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
+use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::{Layout, NodeId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -86,6 +87,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.dir.display()
     );
     let mut file = load_or_create(&args)?;
+    copied::take_over(&args.dir, &mut file, args.port)?;
+    ensure!(args.port.is_none_or(|asked| local::loopback(asked) == file.nodes()[0]), other_shape(&args.dir));
     let turn = copied::take_turn(&file)?;
     // Their health would pass for that of ours, which would take over with older data once those have stopped.
     ensure!(
@@ -93,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "this cluster's nodes are already running from another folder, or were started by hand. Stop them first"
     );
     PortBook::of_user().note(&file.nodes());
-    copied::take_over(&args.dir, &mut file)?;
+    crate::owner::break_hard_links(&args.dir)?;
     let mut seal = Seal::new(&args.dir)?;
     let (handle, mut name) = (OpenFolder::open(&args.dir)?, fs::canonicalize(&args.dir)?);
     copied::note_in_use(&args.dir);
@@ -103,7 +106,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
-    let verdict = wait_healthy(&file, &mut nodes, &stop)?;
+    let status = wait_healthy(&file, &mut nodes, &stop)?;
+    copied::note_level(&args.dir, status.level);
+    let verdict = status.verdict();
     // The first start has only now made the directories.
     copied::note_in_use(&args.dir);
     let dir = args.dir.display();
@@ -139,24 +144,14 @@ fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
             args.nodes.is_none_or(|asked| usize::from(asked) == nodes.len())
                 && args.homes.is_none_or(|asked| asked == *homes)
                 && args.replicas.is_none_or(|asked| asked == *replicas)
-                && args.space.is_none_or(|asked| asked == *space_bytes)
-                && args.port.is_none_or(|asked| local::loopback(asked) == nodes[0]),
-            "{} holds a cluster of another shape. Leave out the options to start that one, or choose another --dir",
-            args.dir.display()
+                && args.space.is_none_or(|asked| asked == *space_bytes),
+            other_shape(&args.dir)
         );
         return Ok(file);
     }
     let count = args.nodes.unwrap_or(3);
-    let nodes = match args.port {
-        Some(first) => {
-            let ports = (first..=u16::MAX).step_by(PORTS_PER_NODE.into()).take(count.into());
-            ensure!(ports.len() == usize::from(count), "--port {first} leaves no room for {count} nodes");
-            ports.map(local::loopback).collect()
-        }
-        None => local::free_addresses(count.into())?,
-    };
     let file = ClusterFile::create(Layout {
-        nodes,
+        nodes: addresses(args.port, count.into())?,
         homes: args.homes.unwrap_or(2 * u32::from(count)),
         replicas: args.replicas.unwrap_or(count.min(3).into()),
         space_bytes: args.space.unwrap_or(8 << 30),
@@ -167,7 +162,21 @@ fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
     Ok(file)
 }
 
-fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -> anyhow::Result<String> {
+fn other_shape(dir: &Path) -> String {
+    format!(
+        "{} holds a cluster of another shape. Leave out the options to start that one, or choose another --dir",
+        dir.display()
+    )
+}
+
+fn addresses(first_port: Option<u16>, count: usize) -> anyhow::Result<Vec<NodeInfo>> {
+    let Some(first) = first_port else { return Ok(local::free_addresses(count)?) };
+    let ports = (first..=u16::MAX).step_by(PORTS_PER_NODE.into()).take(count);
+    ensure!(ports.len() == count, "--port {first} leaves no room for {count} nodes");
+    Ok(ports.map(local::loopback).collect())
+}
+
+fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -> anyhow::Result<Status> {
     let mut surveyor = Surveyor::new(file)?;
     let deadline = Instant::now() + START_TIMEOUT;
     loop {
@@ -186,7 +195,7 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
             );
         }
         if health.is_ok() || Instant::now() >= deadline {
-            return Ok(health.context("gave up, and stopped the nodes")?.verdict());
+            return health.context("gave up, and stopped the nodes");
         }
     }
 }

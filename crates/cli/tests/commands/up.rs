@@ -147,8 +147,40 @@ fn a_copy_runs_beside_its_original() {
     crate::run::shell(folder, "cp -a original copy");
     let (_second, _) = Background::start(folder, &line, "Ctrl-C");
     let _down = DownOnDrop(&folder.join("copy"));
-    holdfast_known::known_issue("up-keeps-its-ports", "already running from another folder", || {
-        succeeds(folder, "up --dir copy --detach");
+    succeeds(folder, "up --dir copy --detach");
+}
+
+#[test]
+fn copies_of_copies_have_their_own_addresses_and_keep_their_own_commits() {
+    let folder = tempfile::tempdir().unwrap();
+    let [original, copy, third] = ["original", "copy", "third"].map(|name| folder.path().join(name));
+    let up =
+        |dir: &Path| Background::start(folder.path(), &format!("up --dir {}", dir.display()), "Ctrl-C").0;
+    for (from, copying) in [(&original, "cp -a original copy"), (&copy, "cp -al copy third")] {
+        let _up = up(from);
+        count(&attach(from), 1);
+        succeeds(from, "down --dir .");
+        crate::run::shell(folder.path(), copying);
+    }
+    let all = [(&third, 2, 1000), (&copy, 2, 100), (&original, 1, 10)];
+    for round in 1..=2 {
+        let _ups = all.map(|(dir, ..)| up(dir));
+        for (dir, before, more) in all {
+            let space = holdfast::Space::attach(dir.join("program.toml")).unwrap();
+            assert_eq!(count(&space, more), before + round * more);
+        }
+        assert_ne!(status_json(&copy)["nodes"][0]["address"], status_json(&original)["nodes"][0]["address"]);
+        all.iter().for_each(|(dir, ..)| _ = succeeds(dir, "down --dir ."));
+    }
+}
+
+#[test]
+fn a_folder_starts_although_another_program_has_taken_its_port() {
+    let cluster = holdfast_testbed::Cluster::create(1, 1, |_| {});
+    let _taken = std::net::TcpListener::bind(&cluster.layout().nodes[0].address).unwrap();
+    let _down = DownOnDrop(cluster.folder());
+    holdfast_known::known_issue("up-keeps-its-ports", "node 0 did not start", || {
+        succeeds(cluster.folder(), "up --dir . --detach");
     });
 }
 

@@ -72,6 +72,9 @@ pub struct ClusterFile {
     /// A checksum of `added`, which the id cannot cover. It is made anew whenever the file is written.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     added_seal: String,
+    /// A checksum of `moved`, in the file of a copied cluster.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    copy_seal: String,
     /// The file is a salvage's. Its nodes run on copies of their directories, obey `holdfast force`, and serve only a backup.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub salvage: bool,
@@ -89,7 +92,7 @@ pub struct ClusterFile {
     /// From level 2, in the operator's file: the last order that `add` or `remove` has seen. It dates the keys that are granted from it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub ordered_at: u64,
-    /// Only in a salvage's file: the nodes that are no longer at the addresses which their directories remember.
+    /// Only in a salvage's file, or a copied cluster's: the nodes that are no longer at the addresses which their directories remember.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) moved: Vec<(NodeId, String)>,
     /// In place of the secret, in a file from `holdfast grant`.
@@ -141,6 +144,9 @@ pub enum ClusterFileError {
 pub struct InvalidLayout(String);
 
 impl ClusterFile {
+    /// In this, `holdfast run` gives a copy a second path to its file, which outlasts a rename. No other file has that one's name.
+    pub const LASTING_PATH_VARIABLE: &str = "HOLDFAST_RUN_KEY";
+
     /// A new cluster, with an id and a secret of its own.
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
@@ -151,6 +157,7 @@ impl ClusterFile {
             secret: Some(Secret::random()),
             former_secret: None,
             added_seal: String::new(),
+            copy_seal: String::new(),
             salvage: false,
             disks_trusted_at_founding: String::new(),
             layout,
@@ -183,11 +190,15 @@ impl ClusterFile {
     }
 
     fn seal_of_added(&self) -> String {
-        if self.added.is_empty() {
+        self.seal_of(&self.added)
+    }
+
+    fn seal_of(&self, list: &[impl Serialize]) -> String {
+        if list.is_empty() {
             return String::new();
         }
         let mut bytes = self.id.0.to_vec();
-        message::encode(&self.added, &mut bytes);
+        message::encode(&list, &mut bytes);
         format!("{:016x}", xxh3_64(&bytes))
     }
 
@@ -195,6 +206,13 @@ impl ClusterFile {
     pub fn draw_own_secret(&mut self) {
         self.secret = Some(Secret::random());
         self.former_secret = None;
+    }
+
+    /// The same, for a copy whose nodes get these addresses. With its own secret, none of them can take an original's place.
+    pub fn set_apart_at(&mut self, nodes: Vec<NodeInfo>) {
+        self.draw_own_secret();
+        self.moved = (0..).zip(nodes.into_iter().map(|node| node.address)).collect();
+        self.copy_seal = self.seal_of(&self.moved);
     }
 
     /// The file for a new salvage of this cluster. It has a secret of its own, so none of its processes ever meets one of
@@ -221,7 +239,8 @@ impl ClusterFile {
                 )));
             }
         }
-        Ok(ClusterFile { moved, ..self.for_salvage() })
+        let of_copy = self.moved.iter().filter(|(node, _)| !self.salvage && nodes.contains(node));
+        Ok(ClusterFile { moved: of_copy.cloned().chain(moved).collect(), ..self.for_salvage() })
     }
 
     /// Tells one salvage from another, and gives nothing of its secret away. None if the file is the cluster's own.
@@ -233,12 +252,17 @@ impl ClusterFile {
     /// Indexed by node number.
     pub fn nodes(&self) -> Vec<NodeInfo> {
         let mut nodes = [&self.layout.nodes[..], &self.added].concat();
+        self.readdress(&mut nodes);
+        nodes
+    }
+
+    /// Gives the nodes that have moved their present addresses. The list is indexed by node number.
+    pub fn readdress(&self, nodes: &mut [NodeInfo]) {
         for (node, address) in &self.moved {
             if let Some(info) = nodes.get_mut(*node as usize) {
                 info.address.clone_from(address);
             }
         }
-        nodes
     }
 
     /// Reads the file, and checks its version and its layout.
@@ -252,6 +276,7 @@ impl ClusterFile {
         let broken = |why: String| ClusterFileError::Broken(path.into(), why);
         let mut bytes = Vec::new();
         File::open(path)
+            .or_else(|error| open_after_rename(path).ok_or(error))
             .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
             .map_err(|error| ClusterFileError::Read(path.into(), error))?;
         let text = str::from_utf8(&bytes)
@@ -268,7 +293,7 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
-        let is_readdressed = !file.salvage && !file.moved.is_empty();
+        let is_readdressed = !file.salvage && file.copy_seal != file.seal_of(&file.moved);
         if !file.id.fits(&file.layout) || file.added_seal != file.seal_of_added() || is_readdressed {
             return Err(ClusterFileError::Edited(path.into()));
         }
@@ -280,7 +305,8 @@ impl ClusterFile {
         }
         file.check_keys().map_err(broken)?;
         // A pipe cannot be read twice.
-        Ok(ClusterFile { path: std::path::absolute(path).ok().filter(|path| path.is_file()), ..file })
+        let lasts = path.is_file() || open_after_rename(path).is_some();
+        Ok(ClusterFile { path: std::path::absolute(path).ok().filter(|_| lasts), ..file })
     }
 
     /// Replaces `path` in one step with a file that only its owner can read.
@@ -325,6 +351,12 @@ impl ClusterFile {
             ClusterFileError::Write(path.into(), error)
         })
     }
+}
+
+/// Opens the file that `holdfast run` has given to this process, if `path` is where that was.
+fn open_after_rename(path: &Path) -> Option<File> {
+    let lasting = PathBuf::from(std::env::var_os(ClusterFile::LASTING_PATH_VARIABLE)?);
+    (lasting.file_name() == path.file_name()).then(|| File::open(lasting).ok())?
 }
 
 /// Splits `HOST:PORT`. An IPv6 host is written in brackets, and returned without them.

@@ -118,8 +118,6 @@ fn a_rename_stops_no_node_and_one_that_dies_later_is_started_again() {
 #[test]
 fn a_running_copy_can_attach_after_a_rename() {
     let folder = tempfile::tempdir().unwrap();
-    let (_run, file) = start(folder.path(), "");
-    shell(folder.path(), "mv state renamed");
-    let attached = Space::attach(file);
-    holdfast_known::known_issue("rename-hides-key", "cannot read the cluster file", || _ = attached.unwrap());
+    let script = format!("mv state renamed; '{}' roots", holdfast_testbed::binary().display());
+    assert!(run(folder.path(), "", &script).status().unwrap().success());
 }
