@@ -165,45 +165,45 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 
 ## One file for each bug
 Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](cost-of-fixes.md) sums the costs up, and [second-readings](second-readings.md) has the attempts to break the fixes.
-[known-rows](known-rows.md) says how each fault that was known at `b30b8ef7` has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests.
+[known-rows](known-rows.md) says how each fault that was known at `b30b8ef7` has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests. [restaged](restaged.md) has the misses of real runs, staged again.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [all-known-nodes-gone](bug-all-known-nodes-gone.md), [attach-to-withdrawn-node](bug-attach-to-withdrawn-node.md),
-[backup-outrun](bug-backup-outrun.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
-[checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
-[cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
-[differing-leader-answers](bug-differing-leader-answers.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [erratic-disks](bug-erratic-disks.md),
-[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
+[backup-outrun](bug-backup-outrun.md), [call-sees-passing-zone](bug-call-sees-passing-zone.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
+[caps-exceed-budget](bug-caps-exceed-budget.md), [checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md),
+[copies-fill-links](bug-copies-fill-links.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
+[dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
+[differing-leader-answers](bug-differing-leader-answers.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
+[every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
 [executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [finish-fences-reader](bug-finish-fences-reader.md),
-[first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md),
-[full-snapshot-stops-reads](bug-full-snapshot-stops-reads.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
-[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
-[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md),
-[late-link-cold-windows](bug-late-link-cold-windows.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
-[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
-[loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [lossy-program](bug-lossy-program.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md),
+[few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [first-element-reads-all](bug-first-element-reads-all.md),
+[first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
+[handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
+[large-batch-unhedged](bug-large-batch-unhedged.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
+[late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md),
+[leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
+[load-causes-failover](bug-load-causes-failover.md), [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
+[lone-root-old-disk](bug-lone-root-old-disk.md), [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md),
 [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
 [missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
-[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md),
-[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-typing-stops-restart](bug-others-typing-stops-restart.md),
+[new-key-fences-reader](bug-new-key-fences-reader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
+[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
+[open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-typing-stops-restart](bug-others-typing-stops-restart.md),
 [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
-[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
-[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[rename-hides-key](bug-rename-hides-key.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md),
-[round-trips-leap](bug-round-trips-leap.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
-[slow-in-full-memory](bug-slow-in-full-memory.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md),
-[snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
-[stolen-job-refused](bug-stolen-job-refused.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
-[twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md),
-[unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md),
-[up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md).
+[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
+[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
+[reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md), [rename-hides-key](bug-rename-hides-key.md),
+[repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
+[second-restore-is-lost](bug-second-restore-is-lost.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
+[stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
+[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
+[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
+[typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
+[undeclared-state](bug-undeclared-state.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md),
+[unseen-layout-change](bug-unseen-layout-change.md), [up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
@@ -237,19 +237,20 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md), [downtime-moves-homes](bug-downtime-moves-homes.md),
 [draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md),
 [edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md),
-[endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md),
-[executor-float-mode](bug-executor-float-mode.md), [executor-misses-zone](bug-executor-misses-zone.md), [executor-static](bug-executor-static.md),
-[executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md), [exit-through-err](bug-exit-through-err.md),
-[exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
-[false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
-[fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md),
-[five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md), [force-drops-last-copy](bug-force-drops-last-copy.md),
-[force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md),
-[forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md),
-[forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md),
-[forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md),
-[former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md),
-[freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
+[ended-epochs-grow](bug-ended-epochs-grow.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
+[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-misses-zone](bug-executor-misses-zone.md),
+[executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md),
+[exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
+[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md),
+[finish-fences-reader](bug-finish-fences-reader.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md),
+[flexible-array-lost](bug-flexible-array-lost.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md),
+[force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
+[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
+[former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md),
+[full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
 [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
 [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
@@ -260,40 +261,43 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md), [install-misplaces-prefix](bug-install-misplaces-prefix.md), [killed-stepd-hangs-run](bug-killed-stepd-hangs-run.md),
 [large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md),
 [large-thread-locals](bug-large-thread-locals.md), [last-frame](bug-last-frame.md), [last-runs-program-writes](bug-last-runs-program-writes.md),
-[late-machine-failover](bug-late-machine-failover.md), [late-verdict](bug-late-verdict.md), [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md),
-[layout-ignores-order](bug-layout-ignores-order.md), [layout-refuses-fractions](bug-layout-refuses-fractions.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md),
-[letters-overtake-output](bug-letters-overtake-output.md), [libc-heap-first-use-races](bug-libc-heap-first-use-races.md),
-[library-replaced-before-define](bug-library-replaced-before-define.md), [library-waits-for-itself](bug-library-waits-for-itself.md),
-[listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md), [live-copy-put-back](bug-live-copy-put-back.md),
-[load-doubles-timeout](bug-load-doubles-timeout.md), [load-keeps-scratch](bug-load-keeps-scratch.md), [loads-hold-room](bug-loads-hold-room.md),
-[local-pointer](bug-local-pointer.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md), [long-readers-stop-counters](bug-long-readers-stop-counters.md),
-[loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
-[lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
-[lost-log-costs-right-side](bug-lost-log-costs-right-side.md), [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md),
-[many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md), [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md),
-[map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md), [marker-stalls-all](bug-marker-stalls-all.md),
-[merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md), [mirror-count-per-library](bug-mirror-count-per-library.md),
-[mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md), [mount-not-followed](bug-mount-not-followed.md),
-[move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md),
-[narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md), [new-dir-not-flushed](bug-new-dir-not-flushed.md),
-[no-room-stays-behind](bug-no-room-stays-behind.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md), [null-root-keeps-room](bug-null-root-keeps-room.md),
-[null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md),
-[one-key-no-roles](bug-one-key-no-roles.md), [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md),
-[other-body](bug-other-body.md), [other-line](bug-other-line.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
-[overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
-[owner-moved-out](bug-owner-moved-out.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
-[peek-leaves-hole](bug-peek-leaves-hole.md), [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md),
-[plugin-has-other-section](bug-plugin-has-other-section.md), [plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md),
-[pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md),
-[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
+[late-link-cold-windows](bug-late-link-cold-windows.md), [late-machine-failover](bug-late-machine-failover.md), [late-verdict](bug-late-verdict.md),
+[latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [layout-ignores-order](bug-layout-ignores-order.md),
+[layout-refuses-fractions](bug-layout-refuses-fractions.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [letters-overtake-output](bug-letters-overtake-output.md),
+[libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [library-replaced-before-define](bug-library-replaced-before-define.md),
+[library-waits-for-itself](bug-library-waits-for-itself.md), [listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md),
+[live-copy-put-back](bug-live-copy-put-back.md), [load-doubles-timeout](bug-load-doubles-timeout.md), [load-keeps-scratch](bug-load-keeps-scratch.md),
+[load-step-passes-timeout](bug-load-step-passes-timeout.md), [loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md),
+[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md),
+[long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
+[lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
+[lost-home-allocs](bug-lost-home-allocs.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md),
+[lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md),
+[many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md),
+[marker-stalls-all](bug-marker-stalls-all.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md),
+[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md),
+[mount-not-followed](bug-mount-not-followed.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
+[narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md),
+[new-dir-not-flushed](bug-new-dir-not-flushed.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md),
+[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
+[old-collections-refused](bug-old-collections-refused.md), [one-key-no-roles](bug-one-key-no-roles.md), [order-about-no-page](bug-order-about-no-page.md),
+[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md), [overtaken-in-line](bug-overtaken-in-line.md),
+[overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md), [owner-moved-out](bug-owner-moved-out.md),
+[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [peek-leaves-hole](bug-peek-leaves-hole.md),
+[plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [plugin-has-other-section](bug-plugin-has-other-section.md),
+[plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
+[poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
+[procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
 [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
 [py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
-[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
-[py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),
-[reader-forges-time](bug-reader-forges-time.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [reader-speaks-for-another](bug-reader-speaks-for-another.md),
-[rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
-[reference-fields](bug-reference-fields.md), [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
-[removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
+[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-span-from-span-refused](bug-py-span-from-span-refused.md), [py-stale-handle](bug-py-stale-handle.md),
+[py-update-drops-bits](bug-py-update-drops-bits.md), [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
+[reader-among-adders](bug-reader-among-adders.md), [reader-forges-time](bug-reader-forges-time.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
+[reader-speaks-for-another](bug-reader-speaks-for-another.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
+[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
+[rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
+[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
 [removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [renamed-during-start](bug-renamed-during-start.md),
 [repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md),
 [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
@@ -301,16 +305,16 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
 [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
 [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
-[salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
-[salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
-[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
-[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
-[set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md), [shared-cursor](bug-shared-cursor.md),
-[short-stalls-never-add-up](bug-short-stalls-never-add-up.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
+[salloc-drops-terminal](bug-salloc-drops-terminal.md), [salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
+[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
+[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
+[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
+[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md),
+[shared-cursor](bug-shared-cursor.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md),
 [show-misses-keys](bug-show-misses-keys.md), [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
 [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md),
-[slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md), [slow-procedure](bug-slow-procedure.md),
+[slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-procedure](bug-slow-procedure.md),
 [slurm-restart-drops-copy](bug-slurm-restart-drops-copy.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
 [small-load-needs-all-homes](bug-small-load-needs-all-homes.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md),
 [stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
@@ -327,14 +331,15 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [two-blank-ends-advice](bug-two-blank-ends-advice.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md),
 [two-old-disks](bug-two-old-disks.md), [two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md),
 [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md),
-[unchecked-between-steps](bug-unchecked-between-steps.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
-[unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md),
-[unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md), [up-in-a-copy](bug-up-in-a-copy.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md),
-[vanished-last-segment](bug-vanished-last-segment.md), [viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
+[unchecked-between-steps](bug-unchecked-between-steps.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md),
+[unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md),
+[untold-process](bug-untold-process.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md), [up-in-a-copy](bug-up-in-a-copy.md),
+[up-rename-kills-cluster](bug-up-rename-kills-cluster.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md), [vanished-last-segment](bug-vanished-last-segment.md),
+[viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
 [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
 [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
 [walled-program-slows-others](bug-walled-program-slows-others.md), [warning-kills-nodes](bug-warning-kills-nodes.md), [whole-array-times-out](bug-whole-array-times-out.md),
 [wide-call-times-out](bug-wide-call-times-out.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md),
-[wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md),
-[without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md),
-[wrong-views-stay](bug-wrong-views-stay.md).
+[wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [withdrawal-before-upgrade](bug-withdrawal-before-upgrade.md),
+[withdrawn-keys-return](bug-withdrawn-keys-return.md), [without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md),
+[writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
