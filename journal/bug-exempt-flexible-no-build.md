@@ -1,13 +1,16 @@
-# exempt-flexible-no-build: with GCC, `->` to an unlisted struct with a flexible array does not compile (open)
+# exempt-flexible-no-build: with GCC, `->` to an unlisted struct with a flexible array did not compile (fixed)
 
 **Found by.** A model testing the fix of [flexible-array-lost](bug-flexible-array-lost.md), which made it.
 
-**How it shows.** A struct ends in `int stops[]`, has no `HOLDFAST_FIELDS`, and is exempted by `allow_pointers`. GCC stops in `use_HOLDFAST_FIELDS_if_this_fails`. Release 0.2.0 built it, and dropped the writes to that array.
+**How it showed.** A struct ended in `int stops[]`, had no `HOLDFAST_FIELDS`, and was exempted by `allow_pointers`. GCC stopped in `use_HOLDFAST_FIELDS_if_this_fails`. Release 0.2.0 built it, and dropped the writes to that array.
 
 **Cause.** Fields are counted by the initialisers that a struct takes. GCC takes none for a flexible array, and a structured binding with too few names is a hard error.
 
-**Tried.** Nine other questions to the compiler, by `new`, compound literals, conversions and type traits. GCC 12 answered each alike with and without the array. Not looking into exempted structs would build, and miss the array again.
+**Tried.** Nine other questions to the compiler, by `new`, compound literals, conversions and type traits. GCC 12 answered each alike with and without the array.
 
-**The way round.** List the fields. For a struct from a C header, derive one that adds only that: `struct Route : route { HOLDFAST_FIELDS(Route, count, stops); };`.
+**Fix.** GCC refuses that initialiser only once it has chosen an overload. So the struct competes with a class that takes any list: if one more pair of braces makes the call ambiguous, there is one more field.
+Such a struct now needs neither a list nor an exemption.
 
-**Test.** `cpp::an_exempted_struct_may_end_in_a_flexible_array`, expected to fail.
+**Cost.** None when the program runs.
+
+**Test.** `cpp::an_arrow_reaches_all_of_its_object_at_one_address`, in its case `a_last_array_goes_on_to_the_end_of_its_block`.

@@ -12,7 +12,7 @@
 
 **Cost.** That of [ptr-reads-outside](bug-ptr-reads-outside.md), which has the same fix.
 
-**Why the rest is open.** Each stretch takes two mappings, and a process gets about 65,000. So beyond 8,192, a new page is joined to the nearest stretch, and the gap counts too. A section's first 64 stretches are exempt: a model reading the fix found that small sections beside a wide one took 33 ms instead of 3.
+**Why the rest is open.** Each stretch takes two mappings, and a process gets about 65,000. So beyond 8,192, a new page is joined to the nearest stretch, and the gap counts too. A section's first 64 stretches are exempt, [up to a total](bug-mirrors-use-up-mappings.md): a model reading the fix found that small sections beside a wide one took 33 ms instead of 3.
 Putting those pages on the heap instead would [refuse wholes](bug-ptr-whole-refused.md) in wide sections that work today. That is done only under a `ulimit -d` that has no room for the gaps.
 
 **Test.** `cpp::an_open_section_counts_only_for_what_it_touches`. The rest: `a_very_wide_section_counts_only_for_what_it_touches`, expected to fail.

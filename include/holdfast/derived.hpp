@@ -5,11 +5,14 @@
 #ifndef HOLDFAST_DERIVED_HPP
 #define HOLDFAST_DERIVED_HPP
 
+#include <cxxabi.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
+#include <typeinfo>
 
 #include "../holdfast.h"
 
@@ -29,12 +32,12 @@ struct Overhang {
 // An entry of that list. The loader makes and destroys them one at a time.
 class __attribute__((visibility("default"))) KnownClass {
  public:
-  using Throw = void (*)();
-  // Returns where the base lies in what is thrown, or `unrelated`.
-  using Catch = std::size_t (*)(Throw);
+  using PointerType = const std::type_info *;
+  // Returns where the base lies in what such a pointer leads to, or `unrelated`.
+  using Catch = std::size_t (*)(PointerType);
   static constexpr std::size_t unrelated = SIZE_MAX;
 
-  KnownClass(std::size_t size, Throw as_derived, Tail tail) noexcept : size_(size), tail_(tail), as_derived_(as_derived) { enter(); }
+  KnownClass(std::size_t size, PointerType as_derived, Tail tail) noexcept : size_(size), tail_(tail), as_derived_(as_derived) { enter(); }
   KnownClass(std::size_t size, Catch as_base, Overhang &overhang) noexcept : size_(size), as_base_(as_base), overhang_(&overhang) { enter(); }
   KnownClass(const KnownClass &) = delete;
   KnownClass &operator=(const KnownClass &) = delete;
@@ -77,20 +80,31 @@ class __attribute__((visibility("default"))) KnownClass {
   KnownClass *older_ = list().newest;
   const std::size_t size_;
   const Tail tail_ = Tail::none;
-  const Throw as_derived_ = nullptr;
+  const PointerType as_derived_ = nullptr;
   const Catch as_base_ = nullptr;
   Overhang *const overhang_ = nullptr;
 };
 
 template <class T>
-[[noreturn]] void throw_pointer() {
-  throw reinterpret_cast<const volatile T *>(HF_SPACE_BASE);
+KnownClass::PointerType pointer_type() noexcept {
+#ifdef __cpp_rtti
+  return &typeid(const volatile T *);
+#else
+  try {
+    throw static_cast<const volatile T *>(nullptr);
+  } catch (...) {
+    return abi::__cxa_current_exception_type();
+  }
+#endif
 }
 
+// The base's module throws it too, since the other may have a C++ runtime of its own.
 template <class T>
-std::size_t catch_pointer(KnownClass::Throw throw_derived) {
+std::size_t catch_pointer(KnownClass::PointerType derived) {
   try {
-    throw_derived();
+    void *const thrown = abi::__cxa_allocate_exception(sizeof(void *));
+    *static_cast<void **>(thrown) = reinterpret_cast<void *>(HF_SPACE_BASE);
+    abi::__cxa_throw(thrown, const_cast<std::type_info *>(derived), nullptr);
   } catch (const volatile T *base) {
     return reinterpret_cast<std::uintptr_t>(base) - HF_SPACE_BASE;
   } catch (...) {
@@ -108,8 +122,8 @@ std::size_t catch_pointer(KnownClass::Throw throw_derived) {
 template <class T>
 struct __attribute__((visibility("hidden"))) Kin {
   static inline Overhang overhang;
-  __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), throw_pointer<T>, Tail::none};
-  __attribute__((init_priority(101))) static inline KnownClass as_listed{sizeof(T), throw_pointer<T>, tail_of<T, true>()};
+  __attribute__((init_priority(101))) static inline KnownClass as_derived{sizeof(T), pointer_type<T>(), Tail::none};
+  __attribute__((init_priority(101))) static inline KnownClass as_listed{sizeof(T), pointer_type<T>(), tail_of<T, true>()};
   __attribute__((init_priority(101))) static inline KnownClass as_base{sizeof(T), catch_pointer<T>, overhang};
 };
 #ifdef __clang__

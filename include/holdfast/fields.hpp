@@ -160,6 +160,16 @@ constexpr const volatile void *address_of(const Field &field) {
   return std::addressof(field);
 }
 
+// A list of braces suits the second. So the call is ambiguous if T has as many elements, whether or not they may be initialised.
+template <class T>
+struct Rivals {
+  struct AnyList {
+    AnyList(std::initializer_list<int>);
+  };
+  static void choose(const T &);
+  static void choose(const AnyList &);
+};
+
 // What has to be written out for each number of fields.
 template <std::size_t Count>
 struct Aggregate {
@@ -201,6 +211,8 @@ struct Aggregate {
   struct Aggregate<tens + ones> {                                                                                           \
     template <class T, class... More>                                                                                       \
     static auto initialise() -> std::void_t<decltype(T{HOLDFAST_LIST(HOLDFAST_BRACES, tens, ones), std::declval<More>()...})>; \
+    template <class T>                                                                                                      \
+    static auto exceed() -> decltype(Rivals<T>::choose({HOLDFAST_LIST(HOLDFAST_BRACES, tens, ones)}));                      \
     template <class T, class Visitor>                                                                                       \
     static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &object, const Visitor &visitor) {                      \
       const auto &[HOLDFAST_LIST(HOLDFAST_NAME, tens, ones)] = object;                                                      \
@@ -236,6 +248,11 @@ inline constexpr bool takes = false;
 template <class T, std::size_t Braces, class... More>
 inline constexpr bool takes<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template initialise<T, More...>())> = true;
 
+template <class T, std::size_t Count, class = void>
+inline constexpr bool has_elements = Count <= 100;
+template <class T, std::size_t Count>
+inline constexpr bool has_elements<T, Count, decltype(Aggregate<Count>::template exceed<T>())> = false;
+
 struct AnyValue {
   template <class T>
   operator T() const;
@@ -254,7 +271,10 @@ template <class T, std::size_t Count = 0>
 constexpr std::size_t count_elements() {
   if constexpr (takes<T, Count + 1>) return count_elements<T, Count + 1>();
   // A field may have no default constructor.
-  else return takes<T, Count> && (Count == 0 ? std::is_empty_v<T> : !takes<T, Count, Types<AnyValue>>) ? Count : unknown_count;
+  else if constexpr (Count == 0) return takes<T, 0> && std::is_empty_v<T> ? 0 : unknown_count;
+  else if constexpr (!takes<T, Count> || takes<T, Count, Types<AnyValue>>) return unknown_count;
+  // With GCC, a flexible array takes no initialiser.
+  else return Count + has_elements<T, Count + 1>;
 }
 
 // No structured binding takes apart a class that has fields both of its own and in a base.

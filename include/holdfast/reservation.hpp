@@ -55,7 +55,8 @@ class Reservation {
     auto next = windows_.upper_bound(pages.end);
     const bool meets_window = next != windows_.begin() && std::prev(next)->second >= pages.start;
     if (meets_window && std::prev(next)->first <= pages.start && std::prev(next)->second >= pages.end) return true;
-    if (!meets_window && windows_.size() >= windows_for_each && totals_.windows >= most_windows && !bridge(pages, next)) return false;
+    const bool has_room = windows_.empty() || totals_.windows < most_windows + (windows_.size() < windows_of_small_section ? spare_windows : 0);
+    if (!meets_window && !has_room && !bridge(pages, next)) return false;
     if (!unprotect(pages)) return false;
     while (next != windows_.begin() && std::prev(next)->second >= pages.start) {
       pages = {std::min(pages.start, std::prev(next)->first), std::max(pages.end, std::prev(next)->second)};
@@ -86,7 +87,7 @@ class Reservation {
   // Each takes two of the 65,000 mappings that a process gets.
   static constexpr std::uint64_t most_windows = 8192;
   // So that a small section does not pay for a wide one.
-  static constexpr std::size_t windows_for_each = 64;
+  static constexpr std::size_t spare_windows = 4096, windows_of_small_section = 64;
 
   explicit Reservation(Span span) noexcept : span_(span) { totals_.len += span.end - span.start; }
 

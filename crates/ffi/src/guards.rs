@@ -45,15 +45,18 @@ impl Guard {
 }
 
 unsafe extern "C" fn on_fault(signal: c_int, fault: *mut siginfo_t, context: *mut c_void) {
-    // SAFETY: the system gives the handler a valid `fault`, and the earlier one's flags say which type it has.
+    // SAFETY: `fault` is valid if the present handler asks for it, and the earlier one's flags say which type it has.
     unsafe {
-        let was_sent = (*fault).si_code <= 0;
+        // A later handler that `signal` has set calls this one, or puts it back, with no details.
+        let present = present_handler();
+        let was_sent = present.sa_flags & SA_SIGINFO == 0 || fault.is_null() || (*fault).si_code <= 0;
         if !was_sent && GUARDS.iter().any(|guard| guard.admit((*fault).si_addr().addr())) {
             return;
         }
         let (handler, flags) =
             EARLIER_HANDLER.get().map_or((SIG_DFL, 0), |it| (it.sa_sigaction, it.sa_flags));
-        if handler == SIG_DFL || flags & SA_RESETHAND != 0 || (handler == SIG_IGN && !was_sent) {
+        let is_used_up = flags & SA_RESETHAND != 0 && present.sa_sigaction == on_fault as *const () as usize;
+        if handler == SIG_DFL || is_used_up || (handler == SIG_IGN && !was_sent) {
             libc::signal(signal, SIG_DFL);
         }
         type WithDetails = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -69,20 +72,29 @@ unsafe extern "C" fn on_fault(signal: c_int, fault: *mut siginfo_t, context: *mu
     }
 }
 
+fn present_handler() -> sigaction {
+    // SAFETY: all zeros are a valid `sigaction`.
+    unsafe {
+        let mut action = std::mem::zeroed();
+        sigaction(SIGSEGV, std::ptr::null(), &mut action);
+        action
+    }
+}
+
 /// Only once: a handler that the program has installed since may pass faults on to this one.
 fn install_handler() {
     static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
     if IS_INSTALLED.load(SeqCst) || IS_INSTALLED.swap(true, SeqCst) {
         return;
     }
-    // SAFETY: all zeros are a valid `sigaction`, and `on_fault` has the type that its flags say.
+    // SAFETY: `on_fault` has the type that its flags say.
     unsafe {
-        let mut action: sigaction = std::mem::zeroed();
-        sigaction(SIGSEGV, std::ptr::null(), &mut action);
+        let mut action = present_handler();
         EARLIER_HANDLER.get_or_init(|| action);
         // The earlier handler runs inside this one, so its mask and its other flags stay.
+        let stack = if matches!(action.sa_sigaction, SIG_DFL | SIG_IGN) { SA_ONSTACK } else { 0 };
         action.sa_sigaction = on_fault as *const () as usize;
-        action.sa_flags = action.sa_flags & !SA_RESETHAND | SA_SIGINFO | SA_ONSTACK;
+        action.sa_flags = action.sa_flags & !SA_RESETHAND | SA_SIGINFO | stack;
         sigaction(SIGSEGV, &action, null_mut());
     }
 }

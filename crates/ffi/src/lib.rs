@@ -27,6 +27,7 @@ mod plain;
 mod races;
 mod reach;
 mod reserve;
+mod scopes;
 mod section;
 mod snapshot;
 mod space;

@@ -1,8 +1,6 @@
 //! What a binding that lends copies of objects needs: to find them, and to keep a program within them.
 
-use std::cell::Cell;
 use std::ffi::{c_char, c_void};
-use std::ptr::null_mut;
 use std::sync::atomic::AtomicUsize;
 
 use holdfast::{Addr, Error, Section, block_on};
@@ -37,12 +35,6 @@ pub unsafe extern "C" fn hf_refuse(section: *const SectionHandle, why: *const c_
 }
 
 /// A variable of the headers' own would be another in each plugin.
-#[unsafe(no_mangle)]
-pub extern "C" fn hf_thread_slot() -> *mut c_void {
-    thread_local!(static SLOT: Cell<*mut c_void> = const { Cell::new(null_mut()) });
-    SLOT.with(Cell::as_ptr).cast()
-}
-
 #[unsafe(no_mangle)]
 pub extern "C" fn hf_process_slots() -> *mut c_void {
     static SLOTS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];

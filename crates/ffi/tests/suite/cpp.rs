@@ -61,26 +61,6 @@ fn the_first_of_many_structs_that_end_in_an_array_of_one_is_read_alone() {
     });
 }
 
-#[test]
-fn an_exempted_struct_may_end_in_a_flexible_array() {
-    let cluster = Cluster::start(1, 1);
-    let build = |followed: &str| {
-        let source = cluster.folder().join("flexible.cpp");
-        let declarations = "#include <holdfast.hpp>
-            struct route { long count, stops[]; };
-            template <> inline constexpr bool holdfast::allow_pointers<route> = true;
-            struct Listed : route { HOLDFAST_FIELDS(Listed, count, stops); };";
-        fs::write(
-            &source,
-            format!("{declarations} long count(holdfast::Ptr<{followed}> it) {{ return it->count; }}"),
-        )
-        .unwrap();
-        compile(&cluster, "g++ -std=c++17 -fsyntax-only", &source, "holdfast");
-    };
-    build("Listed");
-    known_issue("exempt-flexible-no-build", "use_HOLDFAST_FIELDS_if_this_fails", || build("route"));
-}
-
 fn run_with_few_addresses(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = compile(&cluster, "g++ -std=c++17 -O0", &program("cpp/typed_few_addresses.cpp"), "holdfast");
@@ -143,8 +123,35 @@ fn a_very_wide_section_counts_only_for_what_it_touches() {
 }
 
 #[test]
+fn many_open_sections_leave_the_program_mappings() {
+    run_with_a_hidden_library("many_open_sections_leave_the_program_mappings");
+}
+
+#[test]
+fn each_fiber_follows_pointers_through_its_own_section() {
+    let cluster = Cluster::start(1, 2);
+    for compiler in ["g++ -std=c++20 -O0", "clang++ -std=c++20 -O2"] {
+        let binary = compile(&cluster, compiler, &program("cpp/fibers.cpp"), "holdfast");
+        run(&cluster, &binary, &["fibers_keep_their_sections_apart"]);
+        run(&cluster, &binary, &["a_fiber_with_no_section_uses_its_threads"]);
+        known_issue("using-across-await", "is_in_own_section", || {
+            run(&cluster, &binary, &["so_do_coroutines"]);
+        });
+    }
+}
+
+#[test]
 fn faults_outside_a_mirror_end_as_they_would_have() {
     run_with_a_hidden_library("other_faults_end_as_they_would_have");
+    run_with_a_hidden_library("an_earlier_handler_keeps_its_stack");
+    run_with_a_hidden_library("a_later_handler_may_pass_faults_on");
+}
+
+#[test]
+fn an_arrow_leaves_the_handler_of_faults_as_it_was() {
+    known_issue("arrow-installs-handler", "is_default", || {
+        run_with_a_hidden_library("the_program_finds_no_handler")
+    });
 }
 
 #[test]
@@ -166,5 +173,7 @@ fn a_plugin_and_its_host_follow_pointers_through_the_same_section() {
     let source = program("cpp/typed_plugin.cpp");
     let plugin = compile(&cluster, "g++ -std=c++17 -DPLUGIN -fPIC -shared", &source, "holdfast");
     fs::rename(plugin, cluster.folder().join("plugin.so")).unwrap();
-    run(&cluster, &compile(&cluster, "g++ -std=c++17", &source, "holdfast"), &[]);
+    for runtime in ["", "-static-libstdc++ -static-libgcc"] {
+        run(&cluster, &compile(&cluster, &format!("g++ -std=c++17 {runtime}"), &source, "holdfast"), &[]);
+    }
 }

@@ -93,8 +93,21 @@ static void so_does_a_very_wide_one() {
   });
 }
 
+static void many_open_sections_leave_the_program_mappings() {
+  constexpr std::size_t pages = 60, stride = 2 * HF_PAGE_SIZE;
+  const Ptr<char> all(fresh(pages * stride));
+  std::vector<Section> sections;
+  for (int count = 0; count < 400; ++count) {
+    const holdfast::Using scope(sections.emplace_back(ours()));
+    sections.back().prefetch({all.range(pages * stride)});
+    for (std::size_t nth = 0; nth < pages; ++nth) (all + nth * stride).borrow(1);
+  }
+  std::ifstream maps("/proc/self/maps");
+  CHECK(std::count(std::istreambuf_iterator<char>(maps), {}, '\n') < 32000);
+}
+
 // How a process ends that has set this handler, has used `->`, and then goes wrong.
-static int status_after_fault(void (*handler)(int), int flags, bool is_sent) {
+static int status_after_fault(void (*handler)(int), int flags, bool is_sent, void (*before_fault)() = [] {}) {
   const Ptr<Truck> truck = new_truck();
   if (fork() == 0) {
     const rlimit no_core{};
@@ -104,6 +117,7 @@ static int status_after_fault(void (*handler)(int), int flags, bool is_sent) {
     action.sa_flags = flags;
     sigaction(SIGSEGV, &action, nullptr);
     holdfast::Space(cluster_file).run([&](Section &) { truck->trips = 1; });
+    before_fault();
     if (is_sent) raise(SIGSEGV);
     else *static_cast<volatile char *>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1;
     _exit(0);
@@ -121,6 +135,39 @@ static void other_faults_end_as_they_would_have() {
   }
 }
 
-MAIN(CASE(so_does_a_very_wide_one), CASE(other_faults_end_as_they_would_have),
+static void an_earlier_handler_keeps_its_stack() {
+  const auto tell_stack = [](int) {
+    stack_t now;
+    _exit(sigaltstack(nullptr, &now) == 0 && now.ss_flags == SS_ONSTACK ? 8 : 7);
+  };
+  const auto offer_stack = [] {
+    const stack_t other{malloc(MIB), 0, MIB};
+    sigaltstack(&other, nullptr);
+  };
+  CHECK(status_after_fault(tell_stack, SA_ONSTACK, false, offer_stack) == 8);
+  CHECK(status_after_fault(tell_stack, 0, false, offer_stack) == 7);
+}
+
+static void a_later_handler_may_pass_faults_on() {
+  static void (*earlier)(int);
+  // A call with one argument leaves anything in the registers of the next two.
+  const auto call = [] { earlier = signal(SIGSEGV, [](int) { reinterpret_cast<void (*)(int, long, long)>(earlier)(SIGSEGV, 1, 1), _exit(8); }); };
+  const auto put_back = [] { earlier = signal(SIGSEGV, [](int) { signal(SIGSEGV, earlier), raise(SIGSEGV); }); };
+  for (const bool is_sent : {false, true}) {
+    CHECK(status_after_fault(SIG_DFL, 0, is_sent, [] { signal(SIGSEGV, [](int) { _exit(8); }); }) == 8);
+    CHECK(status_after_fault([](int) { _exit(7); }, 0, is_sent, call) == 7);
+    CHECK(status_after_fault([](int) { _exit(7); }, 0, is_sent, put_back) == 7);
+    CHECK(status_after_fault(SIG_DFL, 0, is_sent, put_back) == -SIGSEGV);
+  }
+}
+
+static void the_program_finds_no_handler() {
+  no_mirror_outlasts_its_section();
+  const bool is_default = signal(SIGSEGV, SIG_DFL) == SIG_DFL;
+  CHECK(is_default);
+}
+
+MAIN(CASE(an_earlier_handler_keeps_its_stack), CASE(a_later_handler_may_pass_faults_on), CASE(the_program_finds_no_handler),
+     CASE(many_open_sections_leave_the_program_mappings), CASE(so_does_a_very_wide_one), CASE(other_faults_end_as_they_would_have),
      CASE(a_library_gets_a_mirror_for_each_section), CASE(no_mirror_outlasts_its_section),
      CASE(mirrors_leave_the_program_most_of_its_data_limit), CASE(an_open_section_counts_only_for_what_it_touches))

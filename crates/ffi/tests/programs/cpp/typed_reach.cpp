@@ -14,6 +14,22 @@ struct Flexible {
   long count, stops[];
   HOLDFAST_FIELDS(Flexible, count, stops);
 };
+struct Unlisted {
+  long count, stops[];
+};
+struct FromC {
+  long count, stops[];
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<FromC> = true;
+#ifdef __clang__
+// It lets nothing derive from such a struct.
+using ListedLater = Unlisted;
+#else
+struct ListedLater : Unlisted {
+  HOLDFAST_FIELDS(ListedLater, count, stops);
+};
+#endif
 struct OfOne {
   long count, stops[1];
 };
@@ -54,6 +70,7 @@ static void a_last_array_goes_on_to_the_end_of_its_block() {
   check_tail<Flexible>(40000, 20000);
   check_tail<OfOne>(700, 20000);
   check_tail<ListedFirst>(700, 0);
+  check_tail<FromC>(700, 1), check_tail<ListedLater>(700, 1);
   const Ptr<EndsInOne> truck(fresh(64));
   ours().run([=](Section &) { truck->route.count = 5, (&truck->route.stops[0])[truck->route.count] = 7; });
   CHECK(peek(truck.addr() + 56) == 7);

@@ -1,0 +1,113 @@
+// Sections that take turns on one thread.
+#include <ucontext.h>
+
+#include <coroutine>
+#include <functional>
+#include <random>
+
+#include "check.hpp"
+
+using holdfast::Ptr;
+using holdfast::Section;
+
+struct Account {
+  long balance;
+};
+
+// The thread's own stack is the first.
+constexpr int fiber_count = 3;
+static ucontext_t fibers[fiber_count];
+static bool is_done[fiber_count];
+static int running;
+static std::minstd_rand turns;
+static std::function<void()> work;
+
+static void yield() {
+  const int from = running;
+  do running = turns() % fiber_count;
+  while (is_done[running]);
+  swapcontext(&fibers[from], &fibers[running]);
+}
+
+// They begin at a `yield`.
+static void start_fibers(char *stacks) {
+  for (int nth = 1; nth < fiber_count; ++nth) {
+    CHECK(getcontext(&fibers[nth]) == 0);
+    fibers[nth].uc_stack = {stacks + (nth - 1) * MIB, 0, MIB};
+    is_done[nth] = false;
+    makecontext(&fibers[nth], [] { work(), is_done[running] = true, yield(); }, 0);
+  }
+}
+
+static void finish_fibers() {
+  while (std::count(is_done, is_done + fiber_count, false) > 1) yield();
+}
+
+static void transfer() {
+  const Ptr<Account> from(fresh(HF_PAGE_SIZE)), to = from + 100;
+  bool loses = turns() % 2;
+  const auto body = [&](Section &) {
+    from->balance -= 10;
+    yield();
+    CHECK(ours().run_read_only([=](Section &) { return yield(), from->balance; }) == 0);
+    if (std::exchange(loses, false)) poke((from + 1).addr(), 1);
+    *to.field(&Account::balance) += 10;
+  };
+  yield();
+  if (loses || turns() % 2) {
+    ours().run(body);
+  } else {
+    Section section(ours());
+    const holdfast::Using scope(section);
+    body(section), section.commit();
+  }
+  CHECK(peek(from.addr()) == -10 && peek(to.addr()) == 10);
+}
+
+static char stacks_apart[(fiber_count - 1) * MIB];
+
+static void fibers_keep_their_sections_apart() {
+  char within_threads[sizeof stacks_apart];
+  work = transfer;
+  for (int round = 0; round < 60; ++round) start_fibers(round % 2 ? within_threads : stacks_apart), transfer(), finish_fibers();
+  THROWS(holdfast::Invalid, Ptr<Account>(HF_SPACE_BASE)->balance = 1);
+}
+
+// As a generator does.
+static void a_fiber_with_no_section_uses_its_threads() {
+  const Ptr<Account> account(fresh(8));
+  ours().run([=](Section &) {
+    work = [=] { ++account->balance; };
+    start_fibers(stacks_apart), finish_fibers();
+    work = [=] { CHECK(account->balance == 0); };
+    ours().run_read_only([](Section &) { start_fibers(stacks_apart), finish_fibers(); });
+  });
+  CHECK(peek(account.addr()) == fiber_count - 1);
+}
+
+struct Task {
+  struct promise_type {
+    Task get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
+    std::suspend_never initial_suspend() { return {}; }
+    std::suspend_never final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() {}
+  };
+  std::coroutine_handle<> resume;
+};
+
+static Task deposit(Ptr<Account> account) {
+  Section section(ours());
+  const holdfast::Using scope(section);
+  co_await std::suspend_always();
+  account->balance = 10;
+  section.commit();
+  const bool is_in_own_section = peek(account.addr()) == 10;
+  CHECK(is_in_own_section);
+}
+
+static void so_do_coroutines() {
+  for (const Task &task : {deposit(Ptr<Account>(fresh(64))), deposit(Ptr<Account>(fresh(64)))}) task.resume();
+}
+
+MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines))
