@@ -209,7 +209,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
 [added-node-not-named](bug-added-node-not-named.md), [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md),
 [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
-[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
+[array-destroy-late-write](bug-array-destroy-late-write.md), [arrow-installs-handler](bug-arrow-installs-handler.md),
+[attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-gets-no-answer](bug-backup-gets-no-answer.md), [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md),
 [backup-restore-narrow-link](bug-backup-restore-narrow-link.md), [backup-stalls-cells](bug-backup-stalls-cells.md), [backup-window-stays-shut](bug-backup-window-stays-shut.md),
@@ -242,16 +243,16 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md),
 [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
 [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
-[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md),
-[finish-fences-reader](bug-finish-fences-reader.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md),
-[flexible-array-lost](bug-flexible-array-lost.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md),
-[force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
-[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
-[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
-[former-three](bug-former-three.md), [freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md),
-[full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
-[full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
+[fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
+[finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md),
+[force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),
+[forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md),
+[forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md),
+[former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
+[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
+[full-disks-end-reads](bug-full-disks-end-reads.md), [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
 [give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
 [half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
@@ -275,43 +276,43 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md),
 [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md),
 [marker-stalls-all](bug-marker-stalls-all.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md),
-[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [most-disks-put-back](bug-most-disks-put-back.md),
-[mount-not-followed](bug-mount-not-followed.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
-[narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md),
-[new-dir-not-flushed](bug-new-dir-not-flushed.md), [no-room-stays-behind](bug-no-room-stays-behind.md), [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md),
-[null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md), [old-and-empty](bug-old-and-empty.md),
-[old-collections-refused](bug-old-collections-refused.md), [one-key-no-roles](bug-one-key-no-roles.md), [order-about-no-page](bug-order-about-no-page.md),
-[order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
+[mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [mirrors-use-up-mappings](bug-mirrors-use-up-mappings.md),
+[most-disks-put-back](bug-most-disks-put-back.md), [mount-not-followed](bug-mount-not-followed.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md),
+[narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md),
+[nested-snapshot](bug-nested-snapshot.md), [new-dir-not-flushed](bug-new-dir-not-flushed.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
+[no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
+[old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [one-key-no-roles](bug-one-key-no-roles.md),
+[order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
 [others-typing-stops-restart](bug-others-typing-stops-restart.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
 [overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
 [owner-moved-out](bug-owner-moved-out.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
 [peek-leaves-hole](bug-peek-leaves-hole.md), [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md),
-[plugin-has-other-section](bug-plugin-has-other-section.md), [plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md),
-[pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md),
-[prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md),
-[program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md),
-[ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md), [py-forked-child-hangs](bug-py-forked-child-hangs.md),
-[py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md), [py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md),
-[py-span-from-span-refused](bug-py-span-from-span-refused.md), [py-stale-handle](bug-py-stale-handle.md), [py-update-drops-bits](bug-py-update-drops-bits.md),
-[py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md), [reader-among-adders](bug-reader-among-adders.md),
-[reader-forges-time](bug-reader-forges-time.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md), [reader-speaks-for-another](bug-reader-speaks-for-another.md),
-[rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md), [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
-[reference-fields](bug-reference-fields.md), [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
-[removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md),
-[removed-node-old-disk](bug-removed-node-old-disk.md), [removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md),
-[renamed-during-start](bug-renamed-during-start.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md),
-[repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md),
-[replay-peak](bug-replay-peak.md), [reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
-[restart-beside-full-disk](bug-restart-beside-full-disk.md), [restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md),
-[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md),
-[rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md), [salloc-drops-terminal](bug-salloc-drops-terminal.md),
-[salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
-[salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
-[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
-[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
-[set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md), [shared-cursor](bug-shared-cursor.md),
-[short-stalls-never-add-up](bug-short-stalls-never-add-up.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
+[plugin-has-other-section](bug-plugin-has-other-section.md), [plugin-load-throws-across-runtimes](bug-plugin-load-throws-across-runtimes.md),
+[plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
+[poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
+[procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
+[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
+[py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
+[py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-span-from-span-refused](bug-py-span-from-span-refused.md), [py-stale-handle](bug-py-stale-handle.md),
+[py-update-drops-bits](bug-py-update-drops-bits.md), [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
+[reader-among-adders](bug-reader-among-adders.md), [reader-forges-time](bug-reader-forges-time.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
+[reader-speaks-for-another](bug-reader-speaks-for-another.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
+[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
+[rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
+[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
+[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md), [renamed-during-start](bug-renamed-during-start.md),
+[repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md),
+[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
+[reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
+[restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
+[restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
+[results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
+[salloc-drops-terminal](bug-salloc-drops-terminal.md), [salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
+[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
+[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
+[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
+[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md),
+[shared-cursor](bug-shared-cursor.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
 [short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md),
 [show-misses-keys](bug-show-misses-keys.md), [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
 [sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md),

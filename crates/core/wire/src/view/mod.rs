@@ -85,7 +85,7 @@ impl GroupView {
 /// The compute node that holds a live epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeView {
-    /// The number in its [`Peer::Compute`](crate::Peer::Compute).
+    /// The number in its [`Peer::Compute`].
     pub peer: u64,
     /// For the operator: host, program and process id.
     pub name: String,
