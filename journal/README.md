@@ -168,49 +168,47 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [known-rows](known-rows.md) says how each fault that was known at `b30b8ef7` has ended, and [contradictions](contradictions.md) does so for the documents' contradictions and the flaky tests. [restaged](restaged.md) has the misses of real runs, staged again.
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
-[16-MiB-refused](bug-16-MiB-refused.md), [all-known-nodes-gone](bug-all-known-nodes-gone.md), [attach-to-withdrawn-node](bug-attach-to-withdrawn-node.md),
-[backup-outrun](bug-backup-outrun.md), [call-sees-passing-zone](bug-call-sees-passing-zone.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md),
-[caps-exceed-budget](bug-caps-exceed-budget.md), [checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md),
-[copies-fill-links](bug-copies-fill-links.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md),
-[dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
+[16-MiB-refused](bug-16-MiB-refused.md), [all-known-nodes-gone](bug-all-known-nodes-gone.md), [arrow-installs-handler](bug-arrow-installs-handler.md),
+[attach-to-withdrawn-node](bug-attach-to-withdrawn-node.md), [backup-outrun](bug-backup-outrun.md), [call-sees-passing-zone](bug-call-sees-passing-zone.md),
+[calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [checking-mode-misses](bug-checking-mode-misses.md),
+[clock-jump-costs-try](bug-clock-jump-costs-try.md), [copies-fill-links](bug-copies-fill-links.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
+[cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
 [differing-leader-answers](bug-differing-leader-answers.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
 [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
-[executor-saturates](bug-executor-saturates.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [fenced-too-often](bug-fenced-too-often.md),
-[few-busy-lines](bug-few-busy-lines.md), [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [first-element-reads-all](bug-first-element-reads-all.md),
-[first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md),
-[handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md),
-[large-batch-unhedged](bug-large-batch-unhedged.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md),
-[late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md),
-[leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md),
-[load-causes-failover](bug-load-causes-failover.md), [load-step-passes-timeout](bug-load-step-passes-timeout.md), [loads-take-turns](bug-loads-take-turns.md),
-[local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md), [loss-has-no-way-round](bug-loss-has-no-way-round.md),
-[lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md),
-[many-frees-are-slow](bug-many-frees-are-slow.md), [missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md),
-[narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [new-key-fences-reader](bug-new-key-fences-reader.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
-[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
-[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
-[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
-[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
-[procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md), [ptr-reads-outside](bug-ptr-reads-outside.md),
-[ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
-[reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [second-restore-is-lost](bug-second-restore-is-lost.md),
-[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
-[slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stall-at-full-load](bug-stall-at-full-load.md),
-[stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md), [starved-reader-holds-writers](bug-starved-reader-holds-writers.md),
-[stolen-job-refused](bug-stolen-job-refused.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
-[twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md),
-[unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md), [unfenced-sleeper](bug-unfenced-sleeper.md),
-[unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md), [up-keeps-its-ports](bug-up-keeps-its-ports.md),
-[upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md).
+[executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md),
+[fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md),
+[full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
+[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md),
+[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
+[late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
+[load-step-passes-timeout](bug-load-step-passes-timeout.md), [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
+[lone-root-old-disk](bug-lone-root-old-disk.md), [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md),
+[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
+[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
+[new-key-fences-reader](bug-new-key-fences-reader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
+[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
+[open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
+[outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
+[plain-section-aborts](bug-plain-section-aborts.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
+[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
+[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
+[repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
+[second-restore-is-lost](bug-second-restore-is-lost.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
+[stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
+[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
+[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
+[typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
+[undeclared-state](bug-undeclared-state.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md),
+[unseen-layout-change](bug-unseen-layout-change.md), [up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
+[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
 [added-node-not-named](bug-added-node-not-named.md), [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md),
 [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
-[array-destroy-late-write](bug-array-destroy-late-write.md), [arrow-installs-handler](bug-arrow-installs-handler.md),
-[attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
+[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-gets-no-answer](bug-backup-gets-no-answer.md), [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md),
 [backup-restore-narrow-link](bug-backup-restore-narrow-link.md), [backup-stalls-cells](bug-backup-stalls-cells.md), [backup-window-stays-shut](bug-backup-window-stays-shut.md),
@@ -241,9 +239,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [ended-epochs-grow](bug-ended-epochs-grow.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
 [excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-misses-zone](bug-executor-misses-zone.md),
 [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md),
-[exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
-[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
-[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
+[exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md),
+[exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md),
+[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
 [fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
 [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
 [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md),

@@ -834,8 +834,9 @@ All testers and readers were models that had written none of the code.
 | Five readers of the fixes, for 10 to 20 minutes each | 4 | 7 | 9 | 4 | 5 | 19 of 29 |
 | Three testers of `b8e7331c`, for just over an hour each | 6 | 7 | 7 | 2 | 5 | at least 9 of 27 |
 | Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
+| Three testers of `476bde5d`, for about an hour each | 1 | 2 | 5 | 0 | 2 | at least 4 of 10 |
 
-Only finds with a case are counted. They are not running out. Nobody has read the fixes of the last row's finds in C++, Python and the library, nor that of `renamed-during-start`.
+Only finds with a case are counted. They are not running out. Nobody has tried to break the fixes made after `476bde5d`.
 Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
 [The record against each promise](../bench/results/checks/2027-01-09-record.md) is of `b8e7331c`. It reached all but two of the 149, and 33 only in part.
 
@@ -891,3 +892,20 @@ One failed on time: in seed 1500100910 of `--calls`, a call took 2.13 s beside a
 
 The audit's `tangle` held on `3435baee`, with seed 8860308 and the fresh 1509377. A thousand nodes [came back from a power loss](../bench/README.md#many-nodes-on-one-machine) on `2b78f332`.
 Three tests of the commands failed once each with 32 tests on four cores, and their messages were lost: `programs_are_refused_before_…`, `a_restore_that_waited_…` and `what_a_restore_read_…`.
+
+### Tests changed after `476bde5d`
+| test | change | the reader's verdict |
+|---|---|---|
+| `cloned-device-returns`, `finish-fences-reader`, `read_only_programs_leave_room_…`, `a_revoked_key_is_refused_at_once_…` | Shared set-ups; two must now pass; the last deletes the markers too. | as strict or stricter, by a model that wrote none of them |
+| `full-snapshot-stops-reads` | Now the second try of `snapshot-blocks-reads`. | the same demand, but that try runs only if the first misses the bug |
+| `withdrawal-before-upgrade` | New. Unlike its draft, it allows the `give-up` that `status` shows. | it still demands the data; the need for that wait was not checked |
+| Three tests in `readers.rs` | A kill for a pause; no excuse for "unchanged"; a second word. | **not checked** |
+| `a_loads_first_allocation_has_one_timeout`, `writes_to_many_arrays_…` | A new expected failure; it must pass. | **not checked** |
+| `test_no_form_of_swap_or_rotation_loses_a_value` | A swap through slices must now give what lists give, where it had to be refused. | **not checked** |
+| `a_folder_that_is_renamed_while_it_is_up_…`, `a_running_copy_can_attach_after_a_rename` | The node must live on; the attach is from inside the copy. | **not checked** |
+| Tests of C++'s `->`, and those whose set-up is now shared | They follow the fixes. | **not checked** |
+
+Four tests of the commands have each failed once with 32 tests on 4 cores, for causes that are not known: `programs_are_refused_before_…`, `a_restore_that_waited_…`, `what_a_restore_read_…` and `status_and_conflicts_name_the_thread_…`.
+A record of `476bde5d` under 100 faults found nothing lost or wrong: 94 promises held, 36 held in part, 17 were broken and 2 were not reached.
+
+Leads from reading, none of them run: markers keep revoked ids but no cutoffs; a key from a stale operator's file may lower a cutoff; and trust that is turned on and off after going back to 0.2.0 may go unrecorded.
