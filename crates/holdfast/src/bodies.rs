@@ -70,17 +70,6 @@ pub fn is_in_body() -> bool {
     begun() > 0 && search_stack()
 }
 
-/// Whether the innermost body only waits for rayon, which has this thread run one of the pool's jobs meanwhile. Another thread might
-/// as well have run that, so it is no part of the body. Only the callers' names show it, so in a stripped program this is false.
-#[cold]
-pub(crate) fn is_in_pools_job() -> bool {
-    let is_wait = |caller: &str| {
-        caller.contains("rayon_core::") && (caller.contains("::wait_until") || caller.contains("::yield_"))
-    };
-    let callers = std::backtrace::Backtrace::force_capture().to_string();
-    callers.split_once("holdfast::bodies::as_body").is_some_and(|(inner, _)| inner.lines().any(is_wait))
-}
-
 unsafe extern "C" {
     fn _Unwind_Backtrace(
         visit: extern "C" fn(*mut c_void, &mut Search) -> c_int,
