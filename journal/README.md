@@ -176,20 +176,21 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [differing-leader-answers](bug-differing-leader-answers.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
 [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
 [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md),
-[fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md),
-[full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
-[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md),
-[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
-[late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
-[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
-[load-step-passes-timeout](bug-load-step-passes-timeout.md), [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md),
-[lone-root-old-disk](bug-lone-root-old-disk.md), [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md),
-[machines-from-before-a-growth](bug-machines-from-before-a-growth.md), [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md),
-[missed-revocation](bug-missed-revocation.md), [narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md),
-[new-key-fences-reader](bug-new-key-fences-reader.md), [node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md),
-[old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md),
-[open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md),
-[outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
+[fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md),
+[first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md),
+[half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
+[id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
+[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md),
+[late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md),
+[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [load-step-passes-timeout](bug-load-step-passes-timeout.md),
+[loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
+[loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
+[many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [missed-revocation](bug-missed-revocation.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [new-key-fences-reader](bug-new-key-fences-reader.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
+[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md),
+[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
 [plain-section-aborts](bug-plain-section-aborts.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
 [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
 [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
@@ -234,15 +235,15 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
 [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [dormant-leader-falls-silent](bug-dormant-leader-falls-silent.md),
 [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md), [downtime-moves-homes](bug-downtime-moves-homes.md),
-[draft-dropped-for-less](bug-draft-dropped-for-less.md), [echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md),
-[edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md),
-[ended-epochs-grow](bug-ended-epochs-grow.md), [endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md),
-[excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md), [executor-misses-zone](bug-executor-misses-zone.md),
-[executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md),
-[exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md),
-[exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [false-conflicts](bug-false-conflicts.md),
-[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
-[fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
+[draft-dropped-for-less](bug-draft-dropped-for-less.md), [early-copy-keeps-ports](bug-early-copy-keeps-ports.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
+[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md),
+[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [endless-copy](bug-endless-copy.md),
+[endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md),
+[executor-misses-zone](bug-executor-misses-zone.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
+[executor-undo](bug-executor-undo.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [exit-through-err](bug-exit-through-err.md),
+[exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
+[false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
+[fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
 [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
 [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md),
 [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),

@@ -18,6 +18,7 @@ use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
 use holdfast_admin::{NodeState, PortBook, Status, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::levels::LEVELS;
 use holdfast_wire::{Layout, NodeId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -159,6 +160,8 @@ fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
         cells: Default::default(),
     })?;
     file.save(&path)?;
+    // The founding requires this level, which `status` may show only after the cluster is healthy.
+    copied::note_level(&args.dir, LEVELS.newest.number());
     Ok(file)
 }
 

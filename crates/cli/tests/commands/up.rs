@@ -151,6 +151,19 @@ fn a_copy_runs_beside_its_original() {
 }
 
 #[test]
+fn a_copy_gets_its_own_ports_however_soon_its_original_was_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = holdfast_admin::local::free_addresses(1).unwrap().remove(0).address;
+    let taken = std::net::TcpListener::bind(address).unwrap();
+    let line = format!("up --dir original --nodes 1 --port {}", taken.local_addr().unwrap().port());
+    fails(folder, &line, "node 0 did not start");
+    crate::run::shell(folder, "cp -a original copy");
+    let _down = DownOnDrop(&folder.join("copy"));
+    succeeds(folder, "up --dir copy --detach");
+}
+
+#[test]
 fn copies_of_copies_have_their_own_addresses_and_keep_their_own_commits() {
     let folder = tempfile::tempdir().unwrap();
     let [original, copy, third] = ["original", "copy", "third"].map(|name| folder.path().join(name));
