@@ -104,7 +104,7 @@ Someone who wrote none of the fixes compiled it from the code, the tests and the
 | H20 | Endless offers of a replica | fixed | [endless-offers](bug-endless-offers.md) | [`a_replica_is_not_offered_to_unreachable_nodes_by_turns_while_another_could_take_it`](../testing/sim/tests/suite/repairs.rs) |
 | H21 | Two leaders cannot reach each other | allowed wait, unchanged. The test has only the way round | [guarantees](../KNOWN_ISSUES.md#waits-by-design) | [`two_leaders_that_cannot_reach_each_other_settle_through_their_followers`](../testing/sim/tests/suite/grey.rs) |
 | H22 | A call in doubt outlasts its timeout | allowed wait, unchanged | [guarantees](../docs/reference/guarantees.md#calls) | [`a_call_in_a_prepared_batch_outlasts_its_timeout`](../testing/sim/tests/suite/calls/traps.rs) |
-| H23 | A cluster file whose nodes are all gone | refused, as before | [guarantees](../KNOWN_ISSUES.md#other-known-misses) |  |
+| H23 | A cluster file whose nodes are all gone | refused, as before | [all-known-nodes-gone](bug-all-known-nodes-gone.md) |  |
 | H24 | A single replica's old disk keeps a lock | allowed wait | [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md) | [`a_single_replicas_old_disk_gives_no_half_of_a_section_that_it_has_in_doubt`](../testing/sim/tests/suite/limits.rs) |
 | H25 | Stamps run out | refused | [stamps-run-out](bug-stamps-run-out.md) | [`stamps_that_have_run_out_do_not_begin_again`](../testing/sim/tests/suite/confused.rs) |
 | H26 | Ordinary C++ stops the program | refused, as before | [cpp](../docs/guides/plain-sections.md#what-a-section-may-call) | [`what_cannot_be_undone_stops_the_program`](../crates/ffi/tests/suite/plain/mod.rs) |
