@@ -183,6 +183,28 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
   });
 }
 
+// Its stack lies below the heap, as a thread's often does.
+static void in_thread_with_low_stack(void *(*work)(void *)) {
+  alignas(4096) static char stack[8 * MIB];
+  pthread_attr_t attributes;
+  pthread_t thread;
+  CHECK(pthread_attr_init(&attributes) == 0 && pthread_attr_setstack(&attributes, stack, sizeof stack) == 0);
+  CHECK(pthread_create(&thread, &attributes, work, nullptr) == 0 && pthread_join(thread, nullptr) == 0);
+}
+
+static void a_source_whose_memory_was_released_has_not_outlived_its_section() {
+  in_thread_with_low_stack([](void *) -> void * {
+    const Shared<Book> book;
+    const auto plan = [&] {
+      book->last = std::move(std::vector<Numbers>(2, {1, 2}).back());
+      for (int nth = 0; nth < 12; ++nth) book->last.push_back(std::vector<char>(MIB)[book->last[0]]);
+    };
+    declined(plan);
+    atomically([&] { declined(plan); });
+    return nullptr;
+  });
+}
+
 static void no_raw_pointer_to_a_dropped_block_is_saved() {
   const Shared<holdfast::vector<Job *>> filed;
   for (const std::size_t count : {1, 2, 300}) {
@@ -310,4 +332,5 @@ static void an_inner_section_gets_its_mode_or_is_refused() {
 MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(no_raw_pointer_to_a_dropped_block_is_saved),
      CASE(a_local_container_frees_no_node_of_the_space), CASE(no_exception_leaves_moved_elements_in_neither_place),
      CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused),
-     CASE(a_local_pointer_that_was_removed_is_not_refused), CASE(no_other_container_moves_nodes_across_in_silence))
+     CASE(a_local_pointer_that_was_removed_is_not_refused), CASE(no_other_container_moves_nodes_across_in_silence),
+     CASE(a_source_whose_memory_was_released_has_not_outlived_its_section))
