@@ -30,3 +30,17 @@ These causes come from reading.
 | `a_backup_that_wakes_late_*` | A backup says nothing, so it could end within one late step. | The kernel stops it as it makes its draft. |
 | `attaching::*` with few files | An attach that got no answer in its 10 s was taken for the refusal. | It is tried again, and the refusal must still name the files. |
 | the case `force-outruns-repair` | It slept for its checkpoints, and for the salvage's nodes. | It waits for them. |
+
+## A third pass
+This time the messages were kept, from runs of 32 tests on four cores. In one, five tests failed, and their nodes' logs said that the tests' own process had been fenced, or had been too slow.
+
+**Cause.** The tests share one process, which was seen at 600 MB and 200 threads, and it forked for each command. A fork holds the lock of the address space, so a thread that lost its core there stopped every thread that touched a new page.
+In 106 of 200 samples more than five threads were blocked, nearly all on that lock. Commands now start through `setpriv`, as the nodes did already. That left 18 of 200, and a run took 85 s in place of 210 s.
+
+| test | cause | change |
+|---|---|---|
+| `mistakes::`, `backup::`, `identity::` | The forks. A commit was `Unknown`, or an attach timed out. The earlier failures whose messages were lost are likely the same: those tests passed 24 of 24 runs in a process of their own. | No forks. |
+| `force::a_lost_home_*` | Its 200 commits took over 120 s, so the dead node's replica was rebuilt elsewhere. | Its cluster rebuilds nothing. |
+| `resize::a_restart_that_overlaps_*` | It made its obstacle under the name of a note's draft, while the node was writing one. | It waits for the draft to go, as its neighbour did. |
+| `status::*_name_the_thread_*` | From reading: a claim lapses if its process stalls for 0.6 s, and then nobody waits. | It claims again if the other section has ended. |
+| `what_a_restore_read_*` | From reading: the restore could end within one late step. | The kernel stops it before it closes the cluster. |

@@ -102,7 +102,7 @@ pub fn tie_to_starter(command: &mut Command) -> &mut Command {
 }
 
 /// The same tie, made by util-linux's `setpriv`, so that this process need not fork.
-fn tied_without_fork(program: &Path) -> Command {
+pub fn tied_without_fork(program: impl AsRef<std::ffi::OsStr>) -> Command {
     let mut command = Command::new("setpriv");
     command.args(["--pdeathsig", "KILL", "sh", "-c", r#"[ "$PPID" = "$0" ] && exec "$@""#]);
     command.arg(std::process::id().to_string()).arg(program).stdin(Stdio::null()).process_group(0);

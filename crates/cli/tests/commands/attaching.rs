@@ -70,13 +70,13 @@ const IDLER: &str = "HOLDFAST_TEST_IDLER";
 
 /// Each is a process. Only a few processes test a node that seems slow, but all attachments of such a one do.
 fn start_idler(cluster_file: &Path) -> Result<Background, String> {
-    let mut command = Command::new(env::current_exe().unwrap());
+    let mut command = tied(env::current_exe().unwrap());
     command.args([
         "--exact",
         "--nocapture",
         "attaching::programs_are_refused_before_a_node_runs_out_of_files",
     ]);
-    tie_to_starter(&mut command).env(IDLER, cluster_file).stdout(Stdio::piped());
+    command.env(IDLER, cluster_file).stdout(Stdio::piped());
     let mut idler = Background(command.spawn().unwrap());
     let mut lines = BufReader::new(idler.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
     let outcome = lines.find_map(|line| Some(line.split_once("attached: ")?.1.to_owned())).unwrap();

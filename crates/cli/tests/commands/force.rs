@@ -174,7 +174,7 @@ fn a_lost_root_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do() {
 
 #[test]
 fn a_lost_home_is_salvaged_and_the_cluster_returns_in_full_if_its_disks_do() {
-    let mut cluster = Cluster::start(7, 1);
+    let mut cluster = Cluster::start_with(7, 1, |layout| layout.timing.repair_ms = 3_600_000);
     let replicas = cluster.status().homes[0].replicas.clone();
     let _old = lose_disks(&mut cluster, replicas[0], &replicas[1..]);
     cluster.kill_all();

@@ -275,8 +275,8 @@ fn the_line_with_an_id_and_the_one_without_do_not_miss_each_others_data() {
 #[test]
 fn a_node_does_not_start_at_another_machines_address_unless_told() {
     let isolated = || {
-        let mut command = Command::new("unshare");
-        tie_to_starter(command.args(["--user", "--map-root-user", "--net"]).env_remove("HOLDFAST_MACHINE"));
+        let mut command = tied("unshare");
+        command.args(["--user", "--map-root-user", "--net"]).env_remove("HOLDFAST_MACHINE");
         command
     };
     if !isolated().arg("true").status().is_ok_and(|status| status.success()) {

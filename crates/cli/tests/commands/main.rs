@@ -34,7 +34,8 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use holdfast::{Addr, Error, Space};
-use holdfast_admin::local::tie_to_starter;
+// These tests share one large process. While it forks, each thread that touches a new page stands still, and programs are fenced.
+use holdfast_admin::local::tied_without_fork as tied;
 use serde_json::Value;
 
 /// Generous, since it only bounds a test that is failing.
@@ -42,20 +43,19 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `holdfast` with these words, run in `folder`, where a testbed keeps `cluster.toml`.
 fn command(folder: &Path, words: &str) -> Command {
-    let mut command = Command::new(holdfast_testbed::binary());
+    let mut command = tied(holdfast_testbed::binary());
     command.current_dir(folder).args(words.split_whitespace()).env_remove("HOLDFAST_CLUSTER");
-    tie_to_starter(&mut command);
     command
 }
 
 /// Runs what is added to it as root of new namespaces of these kinds. None, and the test is skipped, if there can be none.
 fn unshared(kinds: &[&str]) -> Option<Command> {
     let make = || {
-        let mut command = Command::new("unshare");
+        let mut command = tied("env");
+        command.arg(format!("PATH={}:/usr/sbin:/sbin", std::env::var("PATH").unwrap())).arg("unshare");
         command.args(["--user", "--map-root-user"]).args(kinds).env_remove("HOLDFAST_MACHINE");
         // Some systems have the resolver take only a name's first line in the hosts file.
         command.env("RESOLV_MULTI", "on");
-        tie_to_starter(command.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin:/sbin"));
         command
     };
     if !make().arg("true").status().is_ok_and(|status| status.success()) {

@@ -2,17 +2,15 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::{self, File};
-use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use holdfast::{Addr, SPACE_BASE};
-use holdfast_admin::local::tie_to_starter;
 use holdfast_testbed::Cluster;
 use mimalloc::MiMalloc;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::{Background, attach, eventually, succeeds};
+use crate::{Background, attach, eventually, succeeds, tied};
 
 const DATA_MIB: u64 = 96;
 
@@ -38,10 +36,10 @@ fn start_within(cluster: &Cluster, limit_mib: u64, options: &str) -> Background 
         holdfast_testbed::binary().display(),
         cluster.dir(0).display()
     );
-    let mut command = Command::new("sh");
+    let mut command = tied("sh");
     command.args(["-c", &line]).current_dir(cluster.folder());
     command.stderr(File::create(cluster.folder().join("said")).unwrap());
-    Background(tie_to_starter(&mut command).spawn().unwrap())
+    Background(command.spawn().unwrap())
 }
 
 fn said(cluster: &Cluster) -> String {

@@ -252,9 +252,7 @@ fn what_a_restore_read_from_an_overwritten_file_does_not_stay() {
     let (ones, others, target) = (Ones::from(0), Ones::from(MIBS), Cluster::start(3, 3));
     let (folder, right_bytes) = (target.folder(), fs::read(&ones.file).unwrap());
     let other_bytes = fs::read(&others.file).unwrap();
-    let first = Stepped::until_status(&target, &ones.restore(), |status| {
-        status.restoring || !status.computes.is_empty()
-    });
+    let first = Stepped::until_it_says(folder, &ones.restore(), "Closing the cluster");
     fs::write(&ones.file, other_bytes).unwrap();
     assert!(!first.wake());
     fs::write(&ones.file, right_bytes).unwrap();

@@ -329,9 +329,9 @@ fn a_node_restarts_though_the_folder_that_it_was_started_from_is_gone() {
     std::os::unix::fs::symlink(holdfast_testbed::binary(), folder.join("holdfast")).unwrap();
     let line =
         format!("exec ../holdfast node --cluster {0}/cluster.toml --id 0 --dir {0}/node0", folder.display());
-    let mut node = Command::new("sh");
+    let mut node = tied("sh");
     node.args(["-c", &line]).current_dir(folder.join("deploy")).stderr(std::process::Stdio::null());
-    let _node = Background(crate::tie_to_starter(&mut node).spawn().unwrap());
+    let _node = Background(node.spawn().unwrap());
     (1..3).for_each(|node| cluster.start_node(node));
     cluster.wait_healthy();
     fs::remove_dir(folder.join("deploy")).unwrap();
@@ -442,13 +442,19 @@ fn a_known_address_is_not_added_in_another_domain() {
     succeeds(&folder, &format!("{add} --domains a --timeout 120"));
 }
 
+/// Keeps the node from writing its note, until the folder that this returns is removed. A draft has that name for a moment.
+fn obstruct_note(cluster: &Cluster, node: u32) -> PathBuf {
+    let obstacle = cluster.dir(node).join("note.new");
+    eventually("no note is being written", || fs::create_dir(&obstacle).is_ok());
+    obstacle
+}
+
 #[test]
 fn a_restart_that_overlaps_another_restarts_each_named_node_once() {
     let cluster = Cluster::start(3, 3);
     let starts = || [0, 1, 2].map(|node| cluster.log(node).matches("listening").count());
     // Node 1 cannot write its note, so its turn does not end.
-    let obstacle = cluster.dir(1).join("note.new");
-    fs::create_dir(&obstacle).unwrap();
+    let obstacle = obstruct_note(&cluster, 1);
     succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {} --no-wait", addresses(1)));
     eventually("node 1 has failed", || cluster.log(1).contains("will keep trying"));
     succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1 --no-wait");
@@ -464,9 +470,8 @@ fn a_restart_that_overlaps_another_restarts_each_named_node_once() {
 #[test]
 fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let cluster = Cluster::start(3, 3);
-    let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("note.new"));
+    let obstacles = [0, 1, 2].map(|node| obstruct_note(&cluster, node));
     let count = |words| (0..3).map(|node| cluster.log(node).matches(words).count()).sum::<usize>();
-    obstacles.iter().for_each(|path| eventually("no note is being written", || fs::create_dir(path).is_ok()));
     // A new node is something to note.
     let newcomer = addresses(1);
     succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {newcomer} --no-wait"));

@@ -83,13 +83,8 @@ fn status_and_conflicts_name_the_thread_that_others_wait_for() {
     let mut options = holdfast::Options::default();
     options.claim_bound.first = std::time::Duration::from_secs(600);
     let space = holdfast::Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(crate::TIMEOUT);
     count(&space, 1);
-    let mut hung = space.begin().unwrap();
-    let counter = hung.root_get("counter").unwrap();
-    while hung.tries() < 5 {
-        hung.retry().unwrap();
-        hung.read(counter, &mut [0; 8]).and_then(|()| hung.write(counter, &[0; 8])).unwrap();
-    }
     let thread = std::fs::read_link("/proc/thread-self").unwrap();
     let names = |command: &str| {
         let text = succeeds(cluster.folder(), &format!("{command} --cluster cluster.toml"));
@@ -98,10 +93,24 @@ fn status_and_conflicts_name_the_thread_that_others_wait_for() {
         text.lines()
             .any(|line| line.contains(&thread) && line.contains(&rest) && line.contains("at most 600.0 s"))
     };
-    thread::scope(|scope| {
-        scope.spawn(|| count(&space, 1));
-        eventually("the thread is named", || names("status") && names("conflicts"));
-        drop(hung);
+    // A claim lapses if this process stalls for 0.6 s. The other section then commits, and nobody is left to wait.
+    eventually("the thread is named", || {
+        let mut hung = space.begin().unwrap();
+        let counter = hung.root_get("counter").unwrap();
+        while hung.tries() < 5 {
+            hung.retry().unwrap();
+            hung.read(counter, &mut [0; 8]).and_then(|()| hung.write(counter, &[0; 8])).unwrap();
+        }
+        thread::scope(|scope| {
+            let other = scope.spawn(|| count(&space, 1));
+            let mut is_named = false;
+            eventually("the thread is named, or nobody waits", || {
+                is_named = names("status") && names("conflicts");
+                is_named || other.is_finished()
+            });
+            drop(hung);
+            is_named
+        })
     });
 }
 

@@ -206,8 +206,8 @@ fn a_cluster_heals_and_is_saved_after_a_rename_of_the_folder_that_has_the_comman
             folder,
             &format!("mkdir project; ln -s '{}' project/holdfast", holdfast_testbed::binary().display()),
         );
-        let mut line = std::process::Command::new(folder.join("project/holdfast"));
-        crate::tie_to_starter(line.args(words.split(' ')).current_dir(folder).env_remove("SLURM_JOB_ID"));
+        let mut line = crate::tied(folder.join("project/holdfast"));
+        line.args(words.split(' ')).current_dir(folder).env_remove("SLURM_JOB_ID");
         let parent = Background(line.spawn().unwrap());
         let serves =
             |name: &str| holdfast::Space::attach(folder.join(name).join("state/cluster.toml")).is_ok();

@@ -6,9 +6,9 @@ const KILLED_ONCE: &str = "if mkdir once; then head -c $BYTES >/dev/null; kill -
 
 /// Runs the line in a shell, with `RUN` for a run of the script.
 fn in_shell(folder: &Path, line: &str, script: &str) -> Output {
-    let mut shell = Command::new("sh");
+    let mut shell = tied("sh");
     shell.args(["-c", &line.replace("RUN", r#""$0" run --dir state -- sh -c "$1""#)]);
-    tie_to_starter(shell.arg(holdfast_testbed::binary()).arg(script));
+    shell.arg(holdfast_testbed::binary()).arg(script);
     shell.current_dir(folder).env_remove("SLURM_JOB_ID").output().unwrap()
 }
 

@@ -43,8 +43,8 @@ fn no_program_can_attach_during_the_backup() {
     let folder = folder.path();
     let real = holdfast_testbed::binary();
     std::os::unix::fs::symlink(real, folder.join("holdfast")).unwrap();
-    let mut command = Command::new(folder.join("holdfast"));
-    tie_to_starter(command.args(["run", "--dir", "state", "--", "sh", "-c", "touch begun; exec cat"]));
+    let mut command = tied(folder.join("holdfast"));
+    command.args(["run", "--dir", "state", "--", "sh", "-c", "touch begun; exec cat"]);
     command.current_dir(folder).env("REAL", real).env_remove("SLURM_JOB_ID").stdin(Stdio::piped());
     let mut run = Background(command.spawn().unwrap());
     eventually("its program runs", || folder.join("begun").exists());
