@@ -5,8 +5,10 @@
 #ifndef HOLDFAST_CONTAINERS_HPP
 #define HOLDFAST_CONTAINERS_HPP
 
+#include <cstring>
 #include <deque>
 #include <holdfast/allocator.hpp>
+#include <holdfast/moves.hpp>
 #include <list>
 #include <map>
 #include <queue>
@@ -25,13 +27,26 @@ namespace detail {
 extern "C" {
 // Whether a container lies in a stack frame of the running section's body, or in a standard algorithm's buffer.
 bool holdfast_plain_may_borrow(void *container) noexcept;
-// Tells the running section, if any, that the elements of a local container go to another. `to` is null if they go into the space.
-// `from` is null if `to` only loses its own.
-void holdfast_plain_before_move(void *to, const void *from) noexcept;
 }
 
 template <class Given, class Wanted>
 using IfIs = std::enable_if_t<std::is_same_v<std::decay_t<Given>, Wanted>, int>;
+template <class Given, class Base>
+using IfMovable = std::enable_if_t<std::is_convertible_v<Given *, Base *>, int>;
+
+// In libstdc++, an iterator or a node handle begins with the address of its element or node.
+template <class Handle>
+void *target_of(const Handle &handle) noexcept {
+  void *target;
+  std::memcpy(&target, static_cast<const void *>(std::addressof(handle)), sizeof target);
+  return target;
+}
+
+// Whether it has elements, and they lie in the process's own memory.
+template <class Container>
+bool has_local_elements(const Container &container) noexcept {
+  return !container.empty() && container.get_allocator() == typename Container::allocator_type();
+}
 
 // `Base`, a standard container with holdfast::allocator, but that no move or swap leaves it with memory of the wrong kind.
 // `Local` is the same container with the standard allocator. A move leaves its source empty: programs count on that.
@@ -46,15 +61,19 @@ class Placed : public Base {
   // Were it not noexcept, a vector of these would copy them as it grows.
   Placed(Placed &&other) noexcept : Placed(static_cast<Base &&>(other)) {}
 
-  ~Placed() {
-    if (!is_in_space(this)) holdfast_plain_before_move(this, nullptr);
-  }
+  ~Placed() { note_loss(); }
 
   // These are templates so that a list in braces matches none of them.
   template <class Other, std::enable_if_t<std::is_same_v<Other, Base>, int> = 0>
   Placed(Other &&other) : Base(std::move(other), allocator_at(this, other)) {
     other.clear();
   }
+  template <class Other, std::enable_if_t<std::is_same_v<Other, const Placed>, long> = 0>
+  Placed(Other &&other) : Base(other) {
+    if (!is_in_space(std::addressof(other))) holdfast_plain_before_move(is_in_space(this) ? nullptr : this, std::addressof(other), Moved::constant);
+  }
+  template <class Other, IfMovable<Other, Base> = 0>
+  Placed(Other &&other, const Allocator &wanted) : Base((note_move<Base>(this, is_in_space(this) || wanted != Allocator(), other), std::move(other)), wanted) {}
   template <class Other, IfIs<Other, Base> = 0>
   Placed(const Other &other) : Base(other) {}
   template <class Other, IfIs<Other, Local> = 0, class = void>
@@ -65,11 +84,16 @@ class Placed : public Base {
     other.clear();
   }
 
-  Placed &operator=(const Placed &) = default;
+  Placed &operator=(const Placed &other) {
+    if (this != &other) note_loss();
+    Base::operator=(other);
+    return *this;
+  }
   Placed &operator=(Placed &&other) noexcept { return take(other); }
   template <class Other, std::enable_if_t<!std::is_base_of_v<Placed, std::decay_t<Other>> && std::is_assignable_v<Base &, Other>, int> = 0>
   Placed &operator=(Other &&other) {
     if constexpr (std::is_same_v<Other, Base>) return take(other);
+    note_loss();
     Base::operator=(std::forward<Other>(other));
     if constexpr (std::is_same_v<Other, Local>) {
       note_move(this, this->get_allocator() != Allocator(), other);
@@ -78,6 +102,7 @@ class Placed : public Base {
     return *this;
   }
   Placed &operator=(std::initializer_list<typename Base::value_type> elements) {
+    note_loss();
     Base::operator=(elements);
     return *this;
   }
@@ -86,6 +111,9 @@ class Placed : public Base {
   template <class Other, IfIs<Other, Local> = 0>
   operator Other() && {
     Local taken(std::make_move_iterator(this->begin()), std::make_move_iterator(this->end()));
+    // Nothing tells of the moves or the end of a standard container, so it is known by its buffer. A short string has none.
+    void *const buffer = target_of(taken.begin());
+    if (reinterpret_cast<hf_addr>(buffer) - reinterpret_cast<hf_addr>(&taken) >= sizeof taken) note_move<Base>(buffer, false, *this);
     this->clear();
     return taken;
   }
@@ -101,23 +129,35 @@ class Placed : public Base {
   }
   friend void swap(Placed &one, Placed &other) noexcept { one.swap(other); }
 
+ protected:
+  // Call before its elements are destroyed or overwritten.
+  void note_loss() noexcept {
+    if (!is_in_space(this)) holdfast_plain_before_move(this, nullptr, Moved::all);
+  }
+
+  template <class Source>
+  void note_nodes(const Source &source) noexcept {
+    if (!is_in_space(this) && has_local_elements(source)) holdfast_plain_before_move(this, std::addressof(source), Moved::some);
+  }
+
  private:
   template <class Source>
   static void note_move(void *to, bool is_into_space, const Source &source) noexcept {
-    if constexpr (std::is_same_v<Source, Base>) {
-      if (is_in_space(std::addressof(source)) || source.get_allocator() != Allocator()) return;
-    }
-    if (!source.empty()) holdfast_plain_before_move(is_into_space ? nullptr : to, std::addressof(source));
+    if (is_in_space(std::addressof(source)) || !has_local_elements(source)) return;
+    if (is_into_space) to = nullptr;
+    holdfast_plain_before_move(to, std::addressof(source), Moved::all);
+    if constexpr (std::is_same_v<Source, Local>) holdfast_plain_before_move(to, target_of(source.begin()), Moved::buffer);
   }
 
   void note_swap(Base &other) noexcept {
     char aside = 0;
     note_move<Base>(&aside, false, *this);
     note_move(this, false, other);
-    if (!this->empty()) holdfast_plain_before_move(std::addressof(other), &aside);
+    if (!this->empty()) holdfast_plain_before_move(std::addressof(other), &aside, Moved::all);
   }
 
   Placed &take(Base &source) {
+    if (!is_in_space(this) && !has_local_elements(source)) note_loss();
     note_move(this, this->get_allocator() != Allocator(), source);
     // Asked first, since `source` may be a part of an element that the assignment destroys.
     const bool crosses = this->get_allocator() != source.get_allocator();
@@ -183,30 +223,39 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
   // These are templates since the elements' type may be incomplete here.
   template <class Element = typename Base::value_type>
   std::enable_if_t<std::is_copy_constructible_v<Element>, Keyed &> operator=(std::initializer_list<typename Base::value_type> elements) {
+    this->note_loss();
     Base::operator=(elements);
     return *this;
   }
   template <class Element = typename Base::value_type>
   std::enable_if_t<!std::is_copy_constructible_v<Element>, Keyed &> operator=(NoElements) {
+    this->note_loss();
     this->clear();
     return *this;
   }
 
   auto insert(typename Base::node_type &&node) {
-    require_one_side(*this, node);
+    accept(node);
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(std::move(node));
   }
   auto insert(typename Base::const_iterator hint, typename Base::node_type &&node) {
-    require_one_side(*this, node);
+    accept(node);
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(hint, std::move(node));
   }
   template <class Source>
   void merge(Source &&source) {
     require_one_side(*this, source);
+    this->note_nodes(source);
     const Recount<Base> recount(*this);
     if (!source.empty()) Base::merge(source);
+  }
+
+ private:
+  void accept(const typename Base::node_type &node) {
+    require_one_side(*this, node);
+    if (has_local_elements(node)) holdfast_plain_before_move(this, target_of(node), Moved::buffer);
   }
 };
 
@@ -219,11 +268,13 @@ class Linked : public Placed<Base, Local> {
   template <class Source, class... Range>
   void splice(typename Base::const_iterator before, Source &&source, Range... range) {
     require_one_side(*this, source);
+    this->note_nodes(source);
     if (!source.empty()) Base::splice(before, source, range...);
   }
   template <class Source, class... Order>
   void merge(Source &&source, Order... order) {
     require_one_side(*this, source);
+    this->note_nodes(source);
     if (!source.empty()) Base::merge(source, order...);
   }
 };
@@ -274,7 +325,19 @@ using stack = std::stack<T, Container>;
 class string : public detail::Placed<detail::BasicString, std::string> {
  public:
   using Placed::Placed;
+  string() = default;
+  string(const string &) = default;
+  string(string &&) = default;
+  string(const string &&other) : Placed(static_cast<const Placed &&>(other)) {}
+  string &operator=(const string &) = default;
+  string &operator=(string &&) = default;
   using Placed::operator=;
+  using Placed::assign;
+  template <class Other, detail::IfMovable<Other, detail::BasicString> = 0>
+  string &assign(Other &&other) noexcept {
+    Placed::operator=(static_cast<detail::BasicString &&>(other));
+    return *this;
+  }
   operator std::string() const { return {data(), size()}; }
 
   string substr(size_type start = 0, size_type count = npos) const { return string(std::string_view(*this).substr(start, count)); }

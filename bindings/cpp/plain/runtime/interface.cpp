@@ -49,7 +49,7 @@ void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
 std::int64_t holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_may_borrow(void *) noexcept { stop_outside(); }
 void holdfast_plain_after_destruction(const void *, std::size_t) noexcept { stop_outside(); }
-void holdfast_plain_before_move(void *, const void *) noexcept {}
+void holdfast_plain_before_move(void *, const void *, Moved) noexcept {}
 void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
 void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
@@ -84,7 +84,7 @@ static void add(std::int64_t *counter, std::int64_t delta) { Block::current().ad
 static std::int64_t borrow(const void *allocator, int change) { return Block::current().count_borrower(allocator, change); }
 static bool may_borrow(void *container) { return Block::current().may_borrow(container); }
 static void after_destruction(const void *element, std::size_t len) { Block::current().after_destruction(element, len); }
-static void before_move(const void *to, const void *from) { Block::current().before_container_move(to, from); }
+static void before_move(const void *to, const void *from, Moved what) { Block::current().before_container_move(to, from, what); }
 static void reject(const char *why) { Block::current().reject(why); }
 
 static void *watch(void *outgoing, std::size_t len) {

@@ -1,58 +1,57 @@
-// The local containers whose elements a try has moved into the space.
+// Where the elements came from that a try has moved into the space.
 //
-// An exception drops a section's writes to the space, and keeps the local ones. So if such a container outlives that section, its
-// elements would be in neither place.
+// An exception drops a section's writes to the space, and keeps the local ones. So if their container outlives that section, they
+// would be in neither place.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <holdfast/moves.hpp>
 
 #include "own_heap.hpp"
 #include "undo_log.hpp"
 
 namespace holdfast::plain {
 
+using holdfast::detail::Moved;
+
 class Moves {
  public:
-  // A container's address in the body's frames, or the start of the try's block that has it. Null for all that is older than the try.
-  using Place = const void *;
+  // The frames of a section's body lie below `first_frame`.
+  void begin_section(hf_addr first_frame, const UndoLog &log) { sections_.push_back({first_frame, log.actions_added(), count_}); }
+  void end_section() { sections_.pop_back(); }
 
-  // Elements often go by way of a parameter or a temporary. In both of these, `place` is that of the container `from`.
-  void note_local(const void *to, const void *from, Place place, bool is_in_inner_section) {
-    const Place origin = take_origin(from, place);
-    if (!origin || is_in_inner_section) origin_by_container_[to] = origin;
-    else forget(to);
-  }
-  void note_into_space(const void *from, Place place) {
-    count_by_source_[place] = ++count_;
-    count_by_source_[take_origin(from, place)] = count_;
-  }
+  // Elements often go by way of a parameter or a temporary. `to` is null if they go into the space.
+  void note(const void *to, const void *from, Moved what, UndoLog &log);
   void forget(const void *container) { origin_by_container_.erase(container); }
+  // Call before a sweep.
+  void forget_freed(UndoLog &log);
 
-  // Of the moves into the space.
-  std::uint64_t count() const { return count_; }
-
-  // Whether `test` holds for any place that has lost elements since there were so many.
-  template <class Test>
-  bool any_source_since(std::uint64_t count, Test test) const {
-    const auto holds = [&](const auto &source) { return source.second > count && test(source.first); };
-    return count_ > count && std::any_of(count_by_source_.begin(), count_by_source_.end(), holds);
-  }
-
-  void forget_freed(UndoLog &log) {
-    erase_where(count_by_source_, [&](const auto &entry) { return log.was_freed(entry.first); });
-    erase_where(origin_by_container_, [&](const auto &entry) { return log.was_freed(entry.first) || log.was_freed(entry.second); });
-  }
+  // Whether any would be in neither place if this exception left the innermost section.
+  bool are_lost(const void *exception, UndoLog &log) const;
 
  private:
-  Place take_origin(const void *container, Place place) {
-    const auto known = origin_by_container_.extract(container);
-    return known ? known.mapped() : place;
-  }
+  struct Section {
+    hf_addr first_frame;
+    std::uint64_t actions_before, moves_before;
+  };
+  struct Origin {
+    // How many of the open sections had begun when its memory was made. It outlives the others.
+    std::size_t depth;
+    // What only the section's end can judge: a place in a block of the try's, which may be freed by then, or a buffer that the
+    // try has not allocated, which a pure function may have. Otherwise null.
+    const void *doubt;
+  };
 
-  OwnMap<const void *, Place> origin_by_container_;
-  OwnMap<Place, std::uint64_t> count_by_source_;
+  bool is_in_frames(const void *at) const { return address(__builtin_frame_address(0)) <= address(at) && address(at) < sections_.front().first_frame; }
+  Origin origin_of(const void *from, Moved what, UndoLog &log) const;
+  Origin with_earlier(Origin origin, const void *container, UndoLog &log) const;
+
+  OwnVector<Section> sections_;
+  OwnMap<const void *, Origin> origin_by_container_;
+  // Of the moves into the space: how many there are, and the number of the last for each part of an origin.
   std::uint64_t count_ = 0;
+  OwnMap<std::size_t, std::uint64_t> last_by_depth_;
+  OwnMap<const void *, std::uint64_t> last_by_doubt_;
 };
 
 }  // namespace holdfast::plain

@@ -42,10 +42,6 @@ bool Ranges::covers(const void *at, std::size_t len) const {
   return next != end_by_start_.begin() && std::prev(next)->second >= address(at) + len;
 }
 
-const void *Ranges::start_of(const void *at) const {
-  return reinterpret_cast<const void *>(std::prev(end_by_start_.upper_bound(address(at)))->first);
-}
-
 void LongestBlocks::add(Bytes block) {
   Bytes &shortest = *std::min_element(std::begin(blocks_), std::end(blocks_), [](Bytes one, Bytes other) { return one.len < other.len; });
   if (block.len >= shortest.len) shortest = block;
@@ -57,6 +53,7 @@ void LongestBlocks::remove(const void *block) {
 
 void UndoLog::add(const Action &action) {
   actions_.push_back(action);
+  actions_.back().number = ++actions_added_;
   if (action.block_len > 0) longest_.add({action.argument, action.block_len});
   if (action.is_free) longest_.remove(action.argument);
   bytes_until_sweep_ -= action.block_len + bytes_per_entry;
@@ -116,13 +113,29 @@ bool UndoLog::was_allocated(const void *at, std::size_t len) {
   return allocated_.overlaps(at, len);
 }
 
-bool UndoLog::was_freed(const void *at) {
+void UndoLog::index_blocks() {
   for (; frees_covered_ < actions_.size(); ++frees_covered_) {
     const Action &action = actions_[frees_covered_];
-    if (action.block_len > 0) len_by_block_[action.argument] = action.block_len;
-    if (action.is_free && len_by_block_.count(action.argument)) freed_.add(action.argument, len_by_block_[action.argument]);
+    if (action.block_len > 0) allocation_by_block_[action.argument] = frees_covered_;
+    if (action.is_free && allocation_by_block_.count(action.argument)) freed_.add(action.argument, actions_[allocation_by_block_[action.argument]].block_len);
   }
+}
+
+const Action *UndoLog::allocation_of(const void *at) {
+  index_blocks();
+  const auto next = allocation_by_block_.upper_bound(at);
+  if (next == allocation_by_block_.begin()) return nullptr;
+  const Action &action = actions_[std::prev(next)->second];
+  return Bytes{action.argument, action.block_len}.hold(at, 1) ? &action : nullptr;
+}
+
+bool UndoLog::was_freed(const void *at) {
+  index_blocks();
   return freed_.overlaps(at, 1);
+}
+
+bool UndoLog::overwrote_pointer_to(const Ranges &targets) {
+  return written_.any_changed_word([&](const void *at, const void *first) { return targets.overlaps(first, 1) && !was_allocated(at, 1); });
 }
 
 // Only what the try has written can lead to its blocks.
@@ -202,7 +215,7 @@ void UndoLog::clear_indexes() {
   allocated_ = {};
   freed_ = {};
   long_blocks_ = {};
-  len_by_block_.clear();
+  allocation_by_block_.clear();
   frees_covered_ = 0;
   actions_covered_ = 0;
   long_blocks_covered_ = 0;

@@ -18,6 +18,8 @@ struct Action {
   std::size_t block_len = 0;
   // Whether `argument` is a block that the try freed.
   bool is_free = false;
+  // The log counts them from 1.
+  std::uint64_t number = 0;
 };
 
 // A set of addresses.
@@ -26,8 +28,6 @@ class Ranges {
   void add(const void *start, std::size_t len);
   bool overlaps(const void *start, std::size_t len) const;
   bool covers(const void *start, std::size_t len) const;
-  // Of the range that has this address.
-  const void *start_of(const void *at) const;
 
  private:
   // The ranges are disjoint.
@@ -66,10 +66,11 @@ class UndoLog {
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action);
+  std::uint64_t actions_added() const { return actions_added_; }
 
   bool was_allocated(const void *at, std::size_t len);
-  // The start of the block that has it, if the try has allocated that. Otherwise null.
-  const void *block_of(const void *at) { return was_allocated(at, 1) ? allocated_.start_of(at) : nullptr; }
+  // That of the block which has it, or null. It is good until the log changes.
+  const Action *allocation_of(const void *at);
   // The blocks that the try has allocated and will keep, though nothing in the process's own memory leads to them.
   Ranges orphans();
   // Whether it is in a block that the try both allocated and freed.
@@ -77,6 +78,8 @@ class UndoLog {
   bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
   // What the try has allocated counts as changed.
   bool was_changed(const void *at, std::size_t len);
+  // Whether memory that is older than the try led to any of these addresses, and no longer does.
+  bool overwrote_pointer_to(const Ranges &targets);
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
 
@@ -90,6 +93,7 @@ class UndoLog {
 
  private:
   bool is_own_page(hf_addr page);
+  void index_blocks();
   bool is_older_variable(const void *at) const;
   void clear();
   void clear_indexes();
@@ -98,12 +102,13 @@ class UndoLog {
 
   std::int64_t bytes_until_sweep_ = least_bytes_between_sweeps;
   OwnVector<Action> actions_;
+  std::uint64_t actions_added_ = 0;
   WrittenPages written_;
   LongestBlocks longest_;
 
   // Few tries ask, so these are brought up to date only then. They cover the first so many actions.
   Ranges allocated_, long_blocks_, freed_;
-  OwnMap<const void *, std::size_t> len_by_block_;
+  OwnMap<const void *, std::size_t> allocation_by_block_;
   std::size_t actions_covered_ = 0, long_blocks_covered_ = 0, frees_covered_ = 0;
 };
 

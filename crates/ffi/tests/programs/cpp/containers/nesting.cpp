@@ -124,7 +124,13 @@ struct Book {
   holdfast::vector<Order> orders;
   holdfast::map<int, Numbers> routes;
   Numbers last;
+  holdfast::list<int> stops;
+  holdfast::set<int> zones;
+  holdfast::string note;
+  holdfast::map<holdfast::string, int> tolls;
 
+  void set_last(std::vector<int> numbers) { last = std::move(numbers); }
+  void set_note(std::string text) { note = std::move(text); }
   void add(Order order) { orders.push_back(std::move(order)); }
 };
 
@@ -135,6 +141,9 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
     holdfast::string name = "Rye";
     std::vector<int> standard{4};
     std::vector<Order> orders{{"Harrison", {5}}};
+    holdfast::list<int> stops{6};
+    holdfast::set<int> zones{7};
+    std::string note = name_of(4);
 
     bool are_whole() const { return numbers.size() == 3 && name == "Rye" && standard.size() == 1 && orders.at(0).name == "Harrison"; }
   };
@@ -152,6 +161,25 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
     restarted([&] { move(older), declined(move_own), *book = {}; });
   };
   refuses([&](Locals &from) { book->last = std::move(from.numbers); });
+  refuses([&](Locals &from) { book->tolls.insert({std::move(from.name), 1}); });
+  refuses([&](Locals &from) { book->note.assign(std::move(from.name)); });
+  refuses([&](Locals &from) { book->set_last(std::move(from.numbers)); });
+  refuses([&](Locals &from) { book->set_last(std::exchange(from.standard, {})); });
+  refuses([&](Locals &from) { book->set_note(std::move(from.note)); });
+  refuses([&](Locals &from) { book->add({std::exchange(from.note, {}), {}}); });
+  refuses([&](Locals &from) { book->last = Numbers(std::move(from.numbers), {}); });
+  refuses([&](Locals &from) { book->orders.push_back(std::move(std::exchange(from.orders, {})[0])); });
+  refuses([&](Locals &from) { book->add(std::move(from.orders.emplace_back(Order{"Rye", {}}))); });
+  const auto refuses_nodes = [&](auto &to, auto take) {
+    refuses([&](Locals &from) {
+      std::decay_t<decltype(to)> own{1}, batch;
+      take(batch, from), batch.merge(own), to = std::move(batch);
+    });
+  };
+  refuses_nodes(book->stops, [](auto &batch, Locals &from) { batch.splice(batch.end(), from.stops); });
+  refuses_nodes(book->stops, [](auto &batch, Locals &from) { batch.merge(from.stops); });
+  refuses_nodes(book->zones, [](auto &batch, Locals &from) { batch.merge(from.zones); });
+  refuses_nodes(book->zones, [](auto &batch, Locals &from) { batch.insert(from.zones.extract(7)); });
   refuses([&](Locals &from) { book->last.swap(from.numbers); });
   refuses([&](Locals &from) { book->last = std::move(from.standard); });
   refuses([&](Locals &from) { book->routes.insert({1, std::move(from.numbers)}); });
@@ -181,6 +209,46 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
     std::optional<holdfast::string> name(std::move(older.name));
     book->add({std::move(name.emplace("Larchmont")), {}});
   });
+}
+
+HOLDFAST_PURE static std::string read_note() { return name_of(4); }
+
+static void what_was_not_taken_from_an_outer_container_is_not_refused() {
+  const Shared<Book> book;
+  const auto allows = [&](auto move) {
+    Numbers older{1, 2, 3};
+    declined([&] { move(older); });
+    atomically([&] {
+      Numbers outer{1, 2, 3};
+      declined([&] { move(outer); });
+    });
+  };
+  const auto allows_after = [&](auto overwrite) {
+    allows([&](Numbers &from) {
+      Numbers work = std::move(from);
+      from = work, overwrite(work), work.push_back(5), book->last = std::move(work);
+    });
+  };
+  allows_after([](Numbers &work) { work = {4}; });
+  allows_after([](Numbers &work) { work = Numbers(); });
+  allows_after([&](Numbers &work) { work = book->last; });
+  allows([&](Numbers &from) { book->set_last({from.begin(), from.end()}), book->set_last(Numbers(from)), book->set_note(read_note()); });
+  allows([&](const Numbers &from) { book->routes.emplace(1, std::move(from)); });
+  allows([&](Numbers &from) {
+    try {
+      throw Order{"Rye", from};
+    } catch (Order &order) {
+      book->add(std::move(order));
+    }
+  });
+  CHECK(is_refused("neither place", [&] {
+    try {
+      throw Order{"Rye", {}};
+    } catch (Order &order) {
+      book->add(std::move(order));
+      throw;
+    }
+  }));
 }
 
 // Its stack lies below the heap, as a thread's often does.
@@ -333,4 +401,4 @@ MAIN(CASE(no_exception_leaves_a_block_with_two_owners_or_none), CASE(no_raw_poin
      CASE(a_local_container_frees_no_node_of_the_space), CASE(no_exception_leaves_moved_elements_in_neither_place),
      CASE(an_inner_exception_is_no_reason_to_refuse_what_is_over), CASE(an_inner_section_gets_its_mode_or_is_refused),
      CASE(a_local_pointer_that_was_removed_is_not_refused), CASE(no_other_container_moves_nodes_across_in_silence),
-     CASE(a_source_whose_memory_was_released_has_not_outlived_its_section))
+     CASE(what_was_not_taken_from_an_outer_container_is_not_refused), CASE(a_source_whose_memory_was_released_has_not_outlived_its_section))
