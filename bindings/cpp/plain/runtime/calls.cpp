@@ -17,7 +17,6 @@
 #include "module.hpp"
 
 namespace holdfast::plain {
-namespace {
 
 // A hash table from functions to what sections call instead. It only grows, so readers need no lock. It is never
 // destroyed, since sections may run until the process's very end.
@@ -83,9 +82,12 @@ class TwinTable {
   std::mutex mutex_;
 };
 
+// See module.hpp for why these are external.
 TwinTable twins;
 // Functions that have no twin, and that the compiler has said only read. Each is listed as its own, but apart, since it reads unseen.
 TwinTable readers;
+
+namespace {
 
 const StandIns &all_stand_ins() {
   const NoFork no_fork;
@@ -153,7 +155,8 @@ void *find_stand_in(void *function, const char *name) {
   const char *const readable = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
   refuse({"a section called ", readable ? readable : name ? name : "a function through a pointer",
         ", which is not instrumented and so cannot be undone. Compile it with the flags of holdfast-plain (it may not use "
-        "setjmp, a static table of labels or a label's address from an earlier call), or call it from a HOLDFAST_PURE function"});
+        "setjmp, a static table of labels or a label's address from an earlier call, nor lie in a library that is linked with -Bsymbolic "
+        "or hides the runtime's names), or call it from a HOLDFAST_PURE function"});
 }
 
 // An initialiser is about to run code that is not instrumented.

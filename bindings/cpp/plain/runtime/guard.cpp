@@ -73,9 +73,11 @@ Bytes constants_around(const void *at, std::size_t len) {
   return search.found;
 }
 
+// See module.hpp for why this is external.
+std::once_flag space_is_guarded;
+
 void guard_space() {
-  static std::once_flag once;
-  std::call_once(once, [] {
+  std::call_once(space_is_guarded, [] {
     if (holdfast_reserve_addresses(reserved_bytes) != 0) {
       throw Invalid(std::string("cannot reserve 16 TiB of addresses for plain pointers (") + std::strerror(errno) +
                     "); lift `ulimit -v`, or use holdfast::Ptr");

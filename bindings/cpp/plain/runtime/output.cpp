@@ -10,7 +10,6 @@
 #include "forks.hpp"
 
 namespace holdfast::plain {
-namespace {
 
 // Neighbours for one sink are joined, so that another thread's output does not come between them.
 struct Piece {
@@ -22,8 +21,19 @@ struct Piece {
 };
 using Pieces = OwnVector<Piece>;
 
+struct InDoubt {
+  hf_section_id id;
+  Pieces pieces;
+  InDoubt *older;
+};
+
+// See module.hpp for why these are external.
+InDoubt *newest_in_doubt = nullptr;
+std::mutex in_doubt_mutex;
 // The present try's. Its log owns them.
 thread_local Pieces *pending = nullptr;
+
+namespace {
 
 bool are_same(const Sink &one, const Sink &other) {
   return std::tie(one.file, one.buffer, one.stream) == std::tie(other.file, other.buffer, other.stream);
@@ -100,14 +110,6 @@ void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
 
 bool is_standard_error(const Sink &sink) { return sink.file == stderr || sink.stream == &std::cerr || sink.stream == &std::clog; }
 bool is_standard(const Sink &sink) { return is_standard_error(sink) || sink.file == stdout || sink.stream == &std::cout; }
-
-struct InDoubt {
-  hf_section_id id;
-  Pieces pieces;
-  InDoubt *older;
-};
-InDoubt *newest_in_doubt = nullptr;
-std::mutex in_doubt_mutex;
 
 Pieces take_in_doubt(const hf_section_id &id) {
   const NoFork no_fork;

@@ -415,6 +415,39 @@ fn across_files_and_libraries() {
     );
 }
 
+/// Links the program of `plain_linked` to libraries that are linked with `option`, each part with its own copy of the runtime.
+fn link_parts_with(cluster: &Cluster, compiler: &str, option: &str) -> PathBuf {
+    let flags = "$(pkg-config --cflags --libs holdfast-plain)";
+    let part = |name: &str| format!("'{}/{name}.cpp'", program("cpp/plain_linked").display());
+    for name in ["library", "loaded"] {
+        shell(cluster, &format!("{compiler} -shared -fPIC -Wl,{option} {} {flags} -o {name}.so", part(name)));
+    }
+    shell(cluster, &format!("g++ -c {}", part("foreign")));
+    shell(
+        cluster,
+        &format!("{compiler} -rdynamic {} foreign.o {flags} ./library.so -o linked", part("main")),
+    );
+    cluster.folder().join("linked")
+}
+
+#[test]
+fn a_library_that_calls_its_own_functions_shares_the_programs_runtime() {
+    for_each(&["-O2"], &["-O2"], |cluster, compiler| {
+        let binary = link_parts_with(cluster, compiler, "-Bsymbolic-functions");
+        run(cluster, &binary, &["every_part"]);
+        assert_eq!(run(cluster, &binary, &["both_print"]), "library 1\nbefore\nlibrary 2\nafter\n");
+    });
+}
+
+#[test]
+fn a_library_that_hides_its_runtime_works_in_sections() {
+    let cluster = Cluster::start(1, 2);
+    let binary = link_parts_with(&cluster, &format!("{GCC} -O2"), "--exclude-libs,ALL");
+    known_issue("symbolic-library-aborts", "which is not instrumented", || {
+        run(&cluster, &binary, &["every_part"]);
+    });
+}
+
 #[test]
 fn pure_constructors_and_destructors() {
     for_each(&["-O0", "-O2", "-Os", "-O2 -flto"], &["-O0", "-O2"], |cluster, compiler| {

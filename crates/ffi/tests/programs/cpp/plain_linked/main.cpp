@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 
 #include <holdfast/plain.hpp>
+#include <sstream>
 
 #include "../check.hpp"
 #include "parts.hpp"
@@ -43,9 +44,20 @@ static void every_part() {
   CHECK(strcmp(name, "old") == 0);
 }
 
+static void both_print() {
+  long *const word = shared_word();
+  std::ostringstream first;
+  report_in_library(word, first);
+  CHECK(atomically([&] {
+    std::ostringstream text;
+    text << 7, puts("before"), report_in_library(word, text), puts("after");
+    return text.str() == "70.5";
+  }));
+}
+
 static void foreign_part() {
   long local = 0;
   atomically([&] { add_in_foreign(&local); });
 }
 
-MAIN(CASE(every_part), CASE(foreign_part))
+MAIN(CASE(every_part), CASE(both_print), CASE(foreign_part))
