@@ -1,4 +1,4 @@
-# many-arrays-crawl: a section waited for a round trip at each array (open for read-only ones)
+# many-arrays-crawl: a section waited for a round trip at each array (open for some read-only ones)
 
 **Found by.** A model reading the [check for destroyed arrays](bug-destroyed-map-reads-empty.md), which brought it.
 
@@ -13,8 +13,11 @@ At first, questions that timed out together were asked again one by one, so a co
 **Cost.** After those eight, the error comes from the commit, the wait or the allocation, and a read before that gives zeros. Nothing of the try is saved. Each array still adds a line to what the try reads.
 In two runs on three cores, 40,000 arrays took 0.13 to 0.14 s, and 150,000 took 0.44 to 0.66 s. Unchecked stores took 0.04 to 0.06 s for either.
 
-**What stays.** A read-only try asks at once. That costs it a round trip for each array whose line it lacks, even after a prefetch of the elements. In Rust it takes elements that are zero.
-Its reads are believed with no commit, so a later question would let a destroyed array pass for zeros. At the end of a long body, the snapshot may also be too old to ask. No fix was built for it.
+**Read-only tries** ask at once. Their reads are believed with no commit, so a later question would let a destroyed array pass for zeros. At the end of a long body, the snapshot may also be too old to ask.
+But a prefetch of over eight ranges shows which questions will come. Once the try asks about an array that holds the start of one, it takes the nearest 1,024 starts for the same place in other arrays, and fetches their lines together.
+A wrong guess changes no answer. It costs one more read for each range, and the try waits at most once for each prefetch for a home that is silent. For 200 arrays, over 200 round trips became fewer than 20.
 
-**Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, and `so_is_one_among_many_that_are_live` tries each ending on a destroyed one.
-`a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::so_do_read_only_reads_of_their_zeros` is expected to fail.
+**What stays.** A prefetch of another index in each array does not show where the arrays begin. C++'s `Array::at` and Python ask before they know any address, so there is no prefetch to go by. In Rust it takes elements that are zero.
+
+**Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, as does `so_do_read_only_reads_of_their_zeros`. `so_is_one_among_many_that_are_live` tries each ending on a destroyed one, and `a_try_may_destroy_many_arrays_but_each_only_once` their destruction.
+`a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::and_so_they_do_at_another_index_in_each` is expected to fail.

@@ -403,6 +403,31 @@ fn so_is_one_among_many_that_are_live() {
 }
 
 #[test]
+fn a_try_may_destroy_many_arrays_but_each_only_once() {
+    let (_cluster, space) = start();
+    for len in [1, 511, 1000] {
+        let create = |section: &mut Section| -> Result<Vec<Array<u64>>> {
+            (0..20).map(|_| Array::from_slice(section, &vec![7; len])).collect()
+        };
+        let destroy = |section: &mut Section, arrays: &[Array<u64>]| {
+            arrays.iter().try_for_each(|array| array.destroy(section))
+        };
+        let old = run(&space, create);
+        let twice = space.run(|section| destroy(section, &old).and_then(|()| old[15].destroy(section)));
+        assert!(matches!(twice, Err(Error::Invalid(_))), "{twice:?}");
+        let new = run(&space, |section| destroy(section, &old).and_then(|()| create(section)));
+        run(&space, |section| new[15].destroy(section));
+        let again = space.run(|section| destroy(section, &new));
+        assert!(matches!(again, Err(Error::Invalid(_))), "{again:?}");
+        for array in new.iter().filter(|array| **array != new[15]) {
+            assert_eq!(run(&space, |section| array.to_vec(section)), vec![7; len]);
+        }
+        run(&space, |section| destroy(section, &new[..15]).and_then(|()| destroy(section, &new[16..])));
+        assert_eq!(allocated(&space).len(), 0);
+    }
+}
+
+#[test]
 fn so_is_one_whose_memory_has_been_allocated_again() {
     let (_cluster, space) = start();
     let array = run(&space, |section| Array::from_slice(section, &[7_u64; 8]));

@@ -24,7 +24,12 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
 
 /// Fails if the array was destroyed. A writing try that uses many arrays may fail when it ends instead.
 pub async fn expect_live(section: &mut AsyncSection, array: &Handle) -> Result<()> {
-    if section.finds_freed(array.addr()).await? { Err(was_destroyed(array.addr())) } else { Ok(()) }
+    let is_freed = section.finds_freed(array.addr(), len_in_bytes(array)).await?;
+    if is_freed { Err(was_destroyed(array.addr())) } else { Ok(()) }
+}
+
+fn len_in_bytes(array: &Handle) -> u64 {
+    array.count.saturating_mul(array.value_bytes.into())
 }
 
 /// Whether these bytes, just read from the array, make [`expect_live`] needless. A destroyed array is all zero.
@@ -41,7 +46,7 @@ pub(super) fn is_shown_live(section: &mut AsyncSection, array: &Handle, bytes: &
 pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> {
     array.expect(Kind::Array)?;
     // Freeing zeroes only blocks of a page or more.
-    if let len @ 1..PAGE = array.count.saturating_mul(array.value_bytes.into()) {
+    if let len @ 1..PAGE = len_in_bytes(array) {
         expect_live(section, array).await?;
         section.write(array.addr(), &vec![0; len as usize])?;
     }

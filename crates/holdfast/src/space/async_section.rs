@@ -217,6 +217,7 @@ impl AsyncSection {
         for &(addr, len) in ranges {
             offsets.push((self.offset_of(addr, len)?, len));
         }
+        self.note_prefetch(&offsets);
         self.prefetch_at(&offsets).await
     }
 

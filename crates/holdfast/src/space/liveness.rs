@@ -1,7 +1,8 @@
 //! Whether the arrays that a try uses were destroyed.
 //!
 //! Each question to the heap may take a round trip. So a writing try asks only its first few at once, and the rest
-//! together before it ends. A read-only try asks all at once: its reads are believed without a commit.
+//! together before it ends. A read-only try asks each at once, since its reads are believed without a commit. It takes
+//! the lines for its next questions along, where its prefetches show what those will be.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ use crate::{Addr, AsyncSection, Error, Result};
 const PROMPT_QUESTIONS: u8 = 8;
 /// How many of the others share a round trip, and a timeout.
 const QUESTIONS_PER_STEP: usize = 1024;
+const MAX_HINTS: usize = 1 << 18;
 
 /// What a try knows of its arrays' blocks.
 #[derive(Default)]
@@ -25,6 +27,10 @@ pub(super) struct Liveness {
     /// The offsets that are yet to be asked about. The try has neither allocated nor freed any of them since it used
     /// it, so the answer will be that of the time of use.
     postponed: BTreeSet<u64>,
+    /// The offsets at which a read-only try's wide prefetches began a range. Most tries ask nothing, and never sort them.
+    prefetched: Vec<u64>,
+    /// Those of them that have been sorted, and have not yet served as a hint.
+    hints: BTreeSet<u64>,
 }
 
 impl Liveness {
@@ -35,6 +41,17 @@ impl Liveness {
             self.postponed.remove(&offset);
         }
     }
+
+    /// Where the next arrays begin, if this one was prefetched, and they from the same place in each.
+    fn guess_arrays(&mut self, array: Bytes) -> Vec<u64> {
+        self.hints.extend(self.prefetched.drain(..));
+        let Some(&own) = self.hints.range(array.clone()).next() else { return Vec::new() };
+        let nearest = self.hints.range(own..).chain(self.hints.range(..own).rev());
+        let mut hints = Vec::from_iter(nearest.copied().take(QUESTIONS_PER_STEP));
+        hints.sort_unstable();
+        hints.retain(|hint| self.hints.remove(hint) && *hint >= own - array.start);
+        hints.iter().map(|hint| hint - (own - array.start)).collect()
+    }
 }
 
 pub(crate) fn was_destroyed(addr: Addr) -> Error {
@@ -42,16 +59,21 @@ pub(crate) fn was_destroyed(addr: Addr) -> Error {
 }
 
 impl AsyncSection {
-    /// Whether the block at `addr` is known to be free. If that comes out only later, the try fails then.
-    pub(crate) async fn finds_freed(&mut self, addr: Addr) -> Result<bool> {
+    /// Whether the array of `len` bytes at `addr` is known to be free. If that comes out only later, the try fails then.
+    pub(crate) async fn finds_freed(&mut self, addr: Addr, len: u64) -> Result<bool> {
         if self.heap.liveness.recent.contains(&addr.0) {
             return Ok(false);
         }
-        // Boxed, so that the rare path does not make every operation's future larger.
+        // Boxed, so that the rare paths do not make every operation's future larger.
         if !self.postpone_question(offset_of(addr)) && Box::pin(self.ask_if_freed(addr)).await? {
             return Ok(true);
         }
         self.note_live(addr);
+        // Only now, or a silent home of another array could use up this question's time.
+        let array = offset_of(addr)..offset_of(addr).saturating_add(len);
+        if let next @ [_, ..] = &self.heap.liveness.guess_arrays(array)[..] {
+            Box::pin(self.foresee_questions(next)).await?;
+        }
         Ok(false)
     }
 
@@ -62,6 +84,25 @@ impl AsyncSection {
             recent.rotate_right(1);
             recent[0] = block.0;
         }
+    }
+
+    /// The ranges are offsets and lengths.
+    pub(super) fn note_prefetch(&mut self, ranges: &[(u64, usize)]) {
+        if ranges.len() > PROMPT_QUESTIONS.into() && self.is_read_only() {
+            let Liveness { prefetched, hints, .. } = &mut self.heap.liveness;
+            let room = MAX_HINTS - prefetched.len() - hints.len();
+            prefetched.extend(ranges.iter().take(room).map(|range| range.0));
+        }
+    }
+
+    /// The try may never need these lines. So it waits only briefly for them, and only once in vain.
+    async fn foresee_questions(&mut self, blocks: &[u64]) -> Result<()> {
+        let mut headers = self.headers_to_fetch(blocks);
+        headers.retain(|header| self.is_reachable(header.start));
+        if !self.prefetch_unclaimed(&headers).await? {
+            self.heap.liveness.hints.clear();
+        }
+        Ok(())
     }
 
     fn postpone_question(&mut self, offset: u64) -> bool {
@@ -81,6 +122,12 @@ impl AsyncSection {
 
     fn header_to_fetch(&self, offset: u64) -> Option<Bytes> {
         survey::header_of(self.books(), offset).filter(|_| !self.is_private(offset))
+    }
+
+    fn headers_to_fetch(&self, blocks: &[u64]) -> Vec<Bytes> {
+        let mut headers = Vec::from_iter(blocks.iter().filter_map(|&offset| self.header_to_fetch(offset)));
+        headers.dedup_by_key(|header| header.end);
+        headers
     }
 
     /// It does not wait for a home that is lost, since the block's other homes may be all that the try needs.
@@ -110,8 +157,7 @@ impl AsyncSection {
     /// Those of homes that are not lost, within one timeout.
     async fn fetch_headers(&mut self, blocks: &[u64]) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        let mut headers = Vec::from_iter(blocks.iter().filter_map(|&offset| section.header_to_fetch(offset)));
-        headers.dedup_by_key(|header| header.end);
+        let mut headers = section.headers_to_fetch(blocks);
         while !section.reach(&headers).await? {
             let count = headers.len();
             headers.retain(|header| section.is_reachable(header.start));

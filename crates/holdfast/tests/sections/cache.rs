@@ -248,15 +248,34 @@ fn writes_to_many_arrays_share_their_round_trips() {
     assert_shared_by_arrays(section.footprint().round_trips);
 }
 
+/// Prefetches one element of each array, reads them, and returns the round trips that this took.
+fn read_one_of_each(space: &Space, elements: &[(&Array<u8>, usize)]) -> Result<u32, Error> {
+    let ranges = Vec::from_iter(elements.iter().map(|(array, index)| (array.at(*index).unwrap().addr(), 1)));
+    space.run_read_only(|section| {
+        section.prefetch(&ranges)?;
+        elements.iter().try_for_each(|(array, index)| array.get(section, *index).map(drop))?;
+        Ok(section.footprint().round_trips)
+    })
+}
+
 #[test]
 fn so_do_read_only_reads_of_their_zeros() {
     let (_cluster, space, arrays) = many_arrays();
-    let read_all = |section: &mut Section| {
-        section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.addr(), 1))))?;
-        arrays.iter().try_for_each(|array| array.get(section, 0).map(drop))?;
-        Ok::<_, Error>(section.footprint().round_trips)
-    };
-    let round_trips = space.run_read_only(read_all).unwrap();
+    let column = |index| Vec::from_iter(arrays.iter().map(|array| (array, index)));
+    let backward = Vec::from_iter(column(0).into_iter().rev());
+    for elements in [column(0), backward, column(STRIPE as usize - 1)] {
+        assert_shared_by_arrays(read_one_of_each(&space, &elements).unwrap());
+    }
+    space.run(|section| arrays[100].destroy(section)).unwrap();
+    let error = read_one_of_each(&space, &column(0)).unwrap_err();
+    assert!(error.to_string().contains("destroyed"), "{error}");
+}
+
+#[test]
+fn and_so_they_do_at_another_index_in_each() {
+    let (_cluster, space, arrays) = many_arrays();
+    let elements = Vec::from_iter(arrays.iter().zip((0..STRIPE as usize).step_by(1024).cycle()));
+    let round_trips = read_one_of_each(&space, &elements).unwrap();
     holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
         assert_shared_by_arrays(round_trips)
     });
