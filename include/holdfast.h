@@ -230,11 +230,10 @@ const unsigned char *hf_over_flag(const hf_section *section);
 /* For the same: the live block that holds addr, with its length rounded up. That is 0 if none does. */
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
 /* For holdfast.hpp alone: hf_scope_find gives the `copies` of the newest scope on the caller's stack, or
- * NULL. `frame` ends its maker's. The thread's slot has them too, unless several of its fibers have scopes. */
-const void *hf_scope_begin(void *place, void *frame, void *copies);
-void hf_scope_end(const void *begun, void *place);
+ * NULL. `frame` ends its maker's. The library keeps a value at `mark` until the scope ends. */
+const void *hf_scope_begin(size_t *mark, void *frame, void *copies);
+void hf_scope_end(const void *begun, size_t *mark);
 void *hf_scope_find(void);
-void *hf_thread_slot(void);
 /* For the same: two pointers' room that is the whole process's, and at first NULL. */
 void *hf_process_slots(void);
 /* For the same: until the guard ends, a fault in this mapping is noted, and opens its page. A handler

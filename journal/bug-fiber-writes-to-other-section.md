@@ -9,6 +9,8 @@
 **Fix.** The library lists each thread's bodies and `Using`s (`crates/ffi/src/scopes.rs`). A second one walks its stack, to learn whether the first is among its callers. If not, the slot is cleared, and each access finds its own by the end of its stack.
 The list is on the heap, since a fiber may be dropped with its stack, or end on another thread.
 
+Two later finds are [shared-stack-fibers-mix](bug-shared-stack-fibers-mix.md) and [moved-fiber-uses-old-thread](bug-moved-fiber-uses-old-thread.md).
+
 **Cost.** Two small allocations for each try, and a walk of the stack for each inner one. While several fibers of a thread have sections, each access through a `Ptr` walks its stack, and a fiber that has none gets `Invalid`. None of this was timed.
 
 **Test.** `cpp::each_fiber_follows_pointers_through_its_own_section`.

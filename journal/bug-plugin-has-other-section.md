@@ -6,7 +6,7 @@
 
 **Cause.** The thread's current section was an inline variable. Without `-rdynamic`, a host and its plugin each have their own.
 
-**Fix.** The variable is in `libholdfast.so` (`hf_thread_slot`), and each module keeps only its address.
+**Fix.** The variable is in `libholdfast.so`, and each access asks for it there (`hf_scope_find`).
 
 **Cost.** One more load for each `->` and `*`.
 

@@ -1,69 +1,144 @@
 //! Which section C++'s `->` goes through: that of the newest *scope* on the caller's stack. A scope is a body or a `holdfast::Using`.
 //!
-//! While all of a thread's scopes are on one stack, a slot has the answer. Once its fibers have some each, the slot is null, and each
-//! access walks its stack. All this is here and not in the headers, which would give each plugin its own.
+//! While a thread's scopes lie within each other, a slot has the answer. Once its fibers have some each, the slot is empty, and each
+//! access walks its stack. Fibers may take turns at the same addresses, as greenlets do, so each `Using` holds a *mark* of its own.
+//!
+//! All this is here and not in the headers. Those would give each plugin its own, and a compiler may keep the address of a
+//! thread's variable while a fiber moves to another thread.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::ffi::{c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::sync::{Arc, Mutex, PoisonError};
 
-struct Scope {
-    /// The address of its `Using`.
+const FIRST_MARK: usize = 0x5c09_e5c0_0000_0000;
+
+/// A word of a stack, and what it holds while a scope is there.
+#[derive(Clone, Copy)]
+struct Mark {
     place: usize,
+    value: usize,
+}
+
+impl Mark {
+    /// Only for a place on the caller's stack.
+    fn read(place: usize) -> Mark {
+        // SAFETY: a stack can be read.
+        Mark { place, value: unsafe { (place as *const usize).read_volatile() } }
+    }
+
+    fn is_there(&self) -> bool {
+        Mark::read(self.place).value == self.value
+    }
+}
+
+struct Scope {
+    mark: Mark,
     /// The end of the frame that made it.
     frame: usize,
     copies: usize,
-    /// Not looked for if the thread had no other scope.
+    /// The mark of the scope that it began within.
+    outer: Option<usize>,
+    /// The rest is not looked for while the thread has no other scope.
     stack_end: Option<usize>,
+    is_on_stack: bool,
+    /// That of its maker, if it lies in the maker's own frame.
+    return_address: Option<usize>,
+    /// Its mark, and the return addresses from there up to the oldest scope. A greenlet seems to lie within the one that started
+    /// it. If that one goes on first, its next call changes one of these.
+    trail: Option<Arc<[Mark]>>,
 }
 
 /// One thread's, the oldest first. A fiber may end its scope on another thread.
 type Scopes = Mutex<Vec<Scope>>;
 
-// Neither has a destructor, since sections may run while a thread ends.
+// None has a destructor, since sections may run while a thread ends.
 thread_local! {
     static SLOT: Cell<usize> = const { Cell::new(0) };
+    /// That of the scope in the slot, if it is an inner one.
+    static TRAIL: Cell<Option<ManuallyDrop<Arc<[Mark]>>>> = const { Cell::new(None) };
     static SCOPES: Cell<Option<ManuallyDrop<Arc<Scopes>>>> = const { Cell::new(None) };
 }
 
-/// The callers' frames, as far as they have unwind tables.
-#[repr(C)]
+/// The callers' frames, as far as they have unwind tables: the end of each, and its return address.
 struct Stack {
+    frames: Vec<(usize, usize)>,
     start: usize,
     end: usize,
-    /// The frame that was asked for, or 0 if it is one of them.
-    missing: usize,
 }
 
 unsafe extern "C" {
-    fn _Unwind_Backtrace(visit: extern "C" fn(*mut c_void, &mut Stack) -> c_int, stack: &mut Stack) -> c_int;
+    fn _Unwind_Backtrace(
+        visit: extern "C" fn(*mut c_void, *mut c_void) -> c_int,
+        stack: *mut c_void,
+    ) -> c_int;
     fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
+    fn _Unwind_GetIP(frame: *mut c_void) -> usize;
 }
 
 impl Stack {
     #[cold]
-    fn walk(frame: usize) -> Stack {
-        extern "C" fn visit(frame: *mut c_void, stack: &mut Stack) -> c_int {
-            // SAFETY: the unwinder passes a live frame.
-            stack.end = unsafe { _Unwind_GetCFA(frame) };
-            stack.start = stack.start.min(stack.end);
-            if stack.missing == stack.end {
-                stack.missing = 0;
-            }
+    fn walk() -> Stack {
+        extern "C" fn visit(frame: *mut c_void, stack: *mut c_void) -> c_int {
+            // SAFETY: the unwinder passes a live frame, and the stack that it was given.
+            let (stack, end, next) =
+                unsafe { (&mut *stack.cast::<Stack>(), _Unwind_GetCFA(frame), _Unwind_GetIP(frame)) };
+            stack.frames.push((end, next));
+            (stack.start, stack.end) = (stack.start.min(end), end);
             0
         }
-        let mut stack = Stack { start: usize::MAX, end: 0, missing: frame };
+        let mut stack = Stack { frames: Vec::with_capacity(32), start: usize::MAX, end: 0 };
         // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
-        unsafe { _Unwind_Backtrace(visit, &mut stack) };
+        unsafe { _Unwind_Backtrace(visit, (&raw mut stack).cast()) };
         stack
     }
 
-    fn has(&self, scope: &Scope) -> bool {
-        let is_among_frames =
-            [scope.place, scope.frame].iter().any(|it| (self.start..=self.end).contains(it));
-        scope.stack_end.map_or(is_among_frames, |end| end == self.end)
+    fn spans(&self, address: usize) -> bool {
+        (self.start..self.end).contains(&address)
     }
+
+    fn return_address(&self, frame: usize) -> Option<usize> {
+        self.frames.iter().find(|it| it.0 == frame).map(|it| it.1)
+    }
+
+    fn has(&self, scope: &Scope) -> bool {
+        let spans_place = self.spans(scope.mark.place);
+        if if spans_place { !scope.mark.is_there() } else { scope.is_on_stack } {
+            return false;
+        }
+        match (scope.return_address, scope.stack_end) {
+            // Another fiber's mark may be left in bytes that this one has not written.
+            (Some(address), _) => self.return_address(scope.frame) == Some(address),
+            (None, Some(end)) => end == self.end,
+            (None, None) => spans_place || self.spans(scope.frame),
+        }
+    }
+
+    /// A frame's last word is its return address. On a machine where it is not, a change there only costs a walk.
+    fn trail(&self, mark: Mark, last_frame: usize) -> Arc<[Mark]> {
+        let ends = self
+            .frames
+            .iter()
+            .map(|it| it.0)
+            .filter(|end| (mark.place + 1..=last_frame.min(self.end - 1)).contains(end));
+        std::iter::once(mark).chain(ends.map(|end| Mark::read(end - size_of::<usize>()))).collect()
+    }
+
+    /// Notes that the scope is one of this stack's.
+    fn adopt(&self, scope: &mut Scope) {
+        let place = scope.mark.place;
+        scope.stack_end = Some(self.end);
+        scope.is_on_stack = self.spans(place);
+        scope.return_address =
+            self.return_address(scope.frame).filter(|_| scope.is_on_stack && place < scope.frame);
+    }
+}
+
+/// The newest, if each began within the one before.
+fn innermost(scopes: &[Scope]) -> Option<&Scope> {
+    let is_nested =
+        |pair: &[Scope]| pair[0].stack_end == pair[1].stack_end && pair[1].outer == Some(pair[0].mark.value);
+    scopes.last().filter(|_| scopes.windows(2).all(is_nested))
 }
 
 /// Brings the slot up to date afterwards.
@@ -71,45 +146,70 @@ fn with_own_scopes<T>(work: impl FnOnce(&Arc<Scopes>, &mut Vec<Scope>) -> T) -> 
     let own = SCOPES.take().map(ManuallyDrop::into_inner).unwrap_or_default();
     let mut scopes = own.lock().unwrap_or_else(PoisonError::into_inner);
     let result = work(&own, &mut scopes);
-    let newest = scopes.last().filter(|newest| scopes.iter().all(|it| it.stack_end == newest.stack_end));
+    let newest = innermost(&scopes);
     SLOT.set(newest.map_or(0, |it| it.copies));
+    let trail = newest.filter(|_| scopes.len() > 1).and_then(|it| it.trail.clone());
+    drop(TRAIL.replace(trail.map(ManuallyDrop::new)).map(ManuallyDrop::into_inner));
     SCOPES.set((!scopes.is_empty()).then(|| ManuallyDrop::new(own.clone())));
     result
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn hf_thread_slot() -> *mut c_void {
-    SLOT.with(Cell::as_ptr).cast()
-}
-
-#[unsafe(no_mangle)]
-pub extern "C" fn hf_scope_begin(place: usize, frame: usize, copies: usize) -> *const c_void {
+pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies: usize) -> *const c_void {
     with_own_scopes(|own, scopes| {
-        let stack_end = scopes.first_mut().map(|oldest| {
-            let stack = Stack::walk(oldest.frame);
-            // To lie between them is not enough: a fiber's stack may be an array in one of these frames.
-            if stack.missing == 0 && oldest.stack_end.is_none() {
-                oldest.stack_end = Some(stack.end);
+        let mark =
+            Mark { place: place as usize, value: scopes.last().map_or(FIRST_MARK, |it| it.mark.value + 1) };
+        // SAFETY: see the crate's rule.
+        unsafe { place.write(mark.value) };
+        let mut scope = Scope {
+            mark,
+            frame,
+            copies,
+            outer: None,
+            stack_end: None,
+            is_on_stack: false,
+            return_address: None,
+            trail: None,
+        };
+        if let Some(oldest) = scopes.first_mut() {
+            let stack = Stack::walk();
+            // To lie between the frames is not enough: a fiber's stack may be an array in one of them.
+            if oldest.stack_end.is_none() && stack.return_address(oldest.frame).is_some() && stack.has(oldest)
+            {
+                stack.adopt(oldest);
             }
-            stack.end
-        });
-        scopes.push(Scope { place, frame, copies, stack_end });
+            stack.adopt(&mut scope);
+            scope.trail = scope.is_on_stack.then(|| stack.trail(mark, oldest.frame));
+            scope.outer = scopes.iter().rfind(|it| stack.has(it)).map(|it| it.mark.value);
+        }
+        scopes.push(scope);
         Arc::into_raw(own.clone()).cast()
     })
 }
 
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_scope_end(scopes: *const c_void, place: usize) {
-    // SAFETY: `hf_scope_begin` has made it, for this one call.
-    let scopes = unsafe { Arc::from_raw(scopes.cast::<Scopes>()) };
-    scopes.lock().unwrap_or_else(PoisonError::into_inner).retain(|it| it.place != place);
+pub unsafe extern "C" fn hf_scope_end(scopes: *const c_void, place: *mut usize) {
+    // SAFETY: `hf_scope_begin` has made the one, for this one call, and has written to the other.
+    let (scopes, mark) = unsafe { (Arc::from_raw(scopes.cast::<Scopes>()), place.replace(0)) };
+    scopes.lock().unwrap_or_else(PoisonError::into_inner).retain(|it| it.mark.value != mark);
     with_own_scopes(|_, _| {});
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn hf_scope_find() -> usize {
+    let (copies, trail) = (SLOT.get(), TRAIL.take());
+    let here = (&raw const trail).addr();
+    let is_on_trail =
+        trail.as_ref().is_none_or(|marks| marks[0].place > here && marks.iter().all(Mark::is_there));
+    TRAIL.set(trail);
+    if copies != 0 && is_on_trail { copies } else { find_by_stack() }
+}
+
+#[cold]
+fn find_by_stack() -> usize {
     with_own_scopes(|_, scopes| {
-        let stack = std::cell::LazyCell::new(|| Stack::walk(0));
-        scopes.iter().rfind(|it| stack.has(it)).map_or(0, |it| it.copies)
+        let stack = LazyCell::new(Stack::walk);
+        // A fiber that has none, such as a generator, uses its thread's.
+        scopes.iter().rfind(|it| stack.has(it)).or(innermost(scopes)).map_or(0, |it| it.copies)
     })
 }

@@ -4,6 +4,7 @@
 #include <coroutine>
 #include <functional>
 #include <random>
+#include <thread>
 
 #include "check.hpp"
 
@@ -85,6 +86,46 @@ static void a_fiber_with_no_section_uses_its_threads() {
   CHECK(peek(account.addr()) == fiber_count - 1);
 }
 
+static Ptr<Account> roaming;
+static long deposited;
+
+__attribute__((always_inline)) inline void deposit_and_leave() {
+  {
+    Section section(ours());
+    const holdfast::Using scope(section);
+    roaming->balance += 10;
+    if (hf_commit(section.handle()) == HF_OK) deposited += 10;
+  }
+  swapcontext(&fibers[1], &fibers[0]);
+}
+
+static void a_fiber_may_change_threads_between_its_sections() {
+  roaming = Ptr<Account>(fresh(HF_PAGE_SIZE));
+  const auto deposit_twice = [] { deposit_and_leave(), deposit_and_leave(); };
+  start_fibers(stacks_apart);
+  makecontext(&fibers[1], deposit_twice, 0);
+  const auto resume = [] { swapcontext(&fibers[0], &fibers[1]); };
+  resume();
+  Section dropped(ours());
+  const holdfast::Using scope(dropped);
+  std::thread(resume).join();
+  CHECK(peek(roaming.addr()) == deposited);
+}
+
+// They lie on the heap, and their maker has returned, just as with a suspended coroutine.
+static void the_newer_of_two_kept_scopes_wins() {
+  struct Kept {
+    Section section{ours()};
+    const holdfast::Using scope{section};
+  };
+  const Ptr<Account> account(fresh(8));
+  std::unique_ptr<Kept> both[2];
+  for (auto &kept : both) kept = std::make_unique<Kept>();
+  account->balance = 10;
+  both[1].reset();
+  CHECK(account->balance == 0);
+}
+
 struct Task {
   struct promise_type {
     Task get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
@@ -110,4 +151,5 @@ static void so_do_coroutines() {
   for (const Task &task : {deposit(Ptr<Account>(fresh(64))), deposit(Ptr<Account>(fresh(64)))}) task.resume();
 }
 
-MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines))
+MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
+     CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins))

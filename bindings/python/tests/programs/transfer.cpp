@@ -1,0 +1,46 @@
+// A library whose sections call back into Python, which switches greenlets there.
+#include <holdfast.hpp>
+
+using holdfast::Ptr;
+using holdfast::Section;
+
+static std::optional<holdfast::Space> space;
+
+extern "C" void attach(const char *file) {
+  space.emplace(file);
+  space->set_timeout(std::chrono::seconds(120));
+}
+
+extern "C" void detach() { space.reset(); }
+
+// Its frame is larger than those of a callback, and it writes to none of that.
+__attribute__((noinline)) static void credit_from_below(Ptr<long> account) {
+  char unused[1 << 18];
+  asm volatile("" : : "r"(unused));
+  *account += 10;
+}
+
+// Whether both accounts were saved.
+extern "C" bool transfer(void (*pause)(), bool has_body, bool goes_deep) try {
+  const Ptr<long> from = space->run([](Section &section) { return section.alloc<long>(HF_PAGE_SIZE); }), to = from + 100;
+  const auto body = [=](Section &) {
+    *from -= 10;
+    pause();
+    if (goes_deep) credit_from_below(to);
+    else *to += 10;
+  };
+  if (has_body) {
+    space->run(body);
+  } else {
+    for (int again = true; again;) {
+      Section section(*space);
+      const holdfast::Using scope(section);
+      body(section);
+      holdfast::check(hf_finish(section.handle(), HF_OK, &again));
+    }
+  }
+  Section after(*space, holdfast::Mode::read_only);
+  return after.load(from) == -10 && after.load(to) == 10;
+} catch (const holdfast::Error &) {
+  return false;
+}

@@ -1,0 +1,84 @@
+"""Sections in greenlets, which take turns on one thread and one stack."""
+
+import ctypes
+import random
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+from conftest import Cluster
+from greenlet import getcurrent, greenlet
+
+from holdfast import Section, Space, Struct, i64
+
+Transfer = Callable[..., bool]
+
+
+@pytest.fixture(scope="module", params=["-O0", "-O2"])
+def transfer(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Transfer]:
+    flags = cluster.run("pkg-config", "--cflags", "--libs", "holdfast").split()
+    file = cluster.folder / f"transfer{request.param}.so"
+    source = Path(__file__).parent / "programs/transfer.cpp"
+    cluster.run("g++", "-std=c++17", request.param, "-fPIC", "-shared", source, *flags, "-o", file)
+    library = ctypes.PyDLL(str(file))
+    library.attach(bytes(cluster.file))
+    library.transfer.restype = ctypes.c_bool
+
+    def call(pause: Callable[[], None], has_body: bool, goes_deep: bool = False) -> bool:
+        return bool(library.transfer(ctypes.CFUNCTYPE(None)(pause), has_body, goes_deep))
+
+    yield call
+    library.detach()
+
+
+def deeper(levels: int, work: Callable[[], bool]) -> bool:
+    """`map` makes each level a frame of the machine's stack."""
+    return next(map(deeper, [levels - 1], [work])) if levels else work()
+
+
+def test_each_greenlet_follows_pointers_through_its_own_section(transfer: Transfer) -> None:
+    hub, chance = getcurrent(), random.Random(1)
+    for _ in range(20):
+        works = [partial(transfer, hub.switch, chance.random() < 0.5, chance.random() < 0.5) for _ in range(3)]
+        waiting = [greenlet(partial(deeper, chance.randrange(3), work)) for work in works]
+        while waiting:
+            turn = chance.choice(waiting)
+            is_saved = turn.switch()
+            if turn.dead:
+                assert is_saved
+                waiting.remove(turn)
+
+
+@pytest.mark.parametrize("goes_deep", [False, True])
+def test_so_does_one_that_has_started_another_within_its_section(transfer: Transfer, goes_deep: bool) -> None:
+    inner = greenlet(partial(transfer, getcurrent().switch, False))
+    is_saved = transfer(lambda: inner or inner.switch(), False, goes_deep)
+    while not inner.dead:
+        inner_is_saved = inner.switch()
+    assert is_saved and inner_is_saved
+
+
+class Tally(Struct):
+    count: i64
+
+
+def test_greenlets_do_not_wait_for_each_others_claims(space: Space, name: str) -> None:
+    hub = getcurrent()
+
+    def increase(section: Section) -> None:
+        tally = section.root(name)
+        count = tally.count
+        hub.switch()
+        tally.count = count + 1
+
+    space.run(lambda section: section.set_root(name, section.new(Tally)))
+    waiting = [greenlet(partial(space.run, increase)) for _ in range(12)]
+    # Each claim that has to lapse takes twice as long as the one before, which makes minutes in all.
+    deadline = time.monotonic() + 40
+    while waiting := [it for it in waiting if not it.dead]:
+        for turn in waiting:
+            turn.switch()
+            assert time.monotonic() < deadline
+    assert space.run(lambda section: section.root(name).count) == 12
