@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 use std::thread::{self, ThreadId};
 
-use holdfast::{Addr, AsyncSection, RootType};
+use holdfast::{Addr, AsyncSection, RootType, Section};
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 
@@ -20,7 +20,7 @@ const READ_PART_BYTES: usize = 256 << 20;
 #[pyclass(frozen, module = "holdfast._native")]
 pub struct Try {
     /// None during a step, and once the try is over. The lock is held only together with the GIL.
-    section: Mutex<Option<Box<AsyncSection>>>,
+    section: Mutex<Option<Box<Section>>>,
     thread: ThreadId,
 }
 
@@ -30,7 +30,7 @@ pub struct Try {
 macro_rules! step {
     ($py:expr, $attempt:expr, |$section:ident| $step:expr) => {{
         let mut taken = $attempt.take()?;
-        let $section = &mut *taken;
+        let $section = taken.as_async();
         let result: holdfast::Result<_> = $crate::wait::wait($py, async { $step })?;
         $attempt.put_back(taken);
         result.map_err($crate::errors::raise)
@@ -39,11 +39,16 @@ macro_rules! step {
 pub(crate) use step;
 
 impl Try {
-    pub fn new(section: impl Into<Box<AsyncSection>>) -> Try {
-        Try { section: Mutex::new(Some(section.into())), thread: thread::current().id() }
+    /// Its steps block the thread, whose other greenlets may be in sections too. A [`Section`] does not wait for their claims.
+    pub fn new(section: AsyncSection) -> Try {
+        Try::of(Box::new(Section::new(section)))
     }
 
-    pub fn take(&self) -> PyResult<Box<AsyncSection>> {
+    fn of(section: Box<Section>) -> Try {
+        Try { section: Mutex::new(Some(section)), thread: thread::current().id() }
+    }
+
+    pub fn take(&self) -> PyResult<Box<Section>> {
         if thread::current().id() != self.thread {
             return Err(OutsideTry::new_err("a section and its objects belong to the thread that began it"));
         }
@@ -55,7 +60,7 @@ impl Try {
         })
     }
 
-    pub fn put_back(&self, section: Box<AsyncSection>) {
+    pub fn put_back(&self, section: Box<Section>) {
         *self.section.lock().unwrap() = Some(section);
     }
 }
@@ -65,8 +70,8 @@ impl Try {
     /// Ends this try, and returns the next if the body must run again.
     fn finish(&self, py: Python<'_>, body_succeeded: bool) -> PyResult<Option<Try>> {
         let mut section = self.take()?;
-        let is_done = wait(py, section.finish(body_succeeded))?.map_err(raise)?;
-        Ok((!is_done).then(|| Try::new(section)))
+        let is_done = wait(py, section.finish_async(body_succeeded))?.map_err(raise)?;
+        Ok((!is_done).then(|| Try::of(section)))
     }
 
     fn commit(&self, py: Python<'_>) -> PyResult<()> {

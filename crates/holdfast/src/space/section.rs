@@ -12,7 +12,9 @@ use crate::{Addr, AsyncSection, Error, Footprint, Result, SectionId, Space, bloc
 pub struct Section(pub(crate) AsyncSection, Siblings);
 
 impl Section {
-    pub(crate) fn new(mut section: AsyncSection) -> Section {
+    /// For bindings that block their thread on a section's futures. The section must not have read or written yet.
+    #[doc(hidden)]
+    pub fn new(mut section: AsyncSection) -> Section {
         let siblings = Siblings::join(&mut section);
         Section(section, siblings)
     }
@@ -98,7 +100,13 @@ impl Section {
     /// One turn of [`Space::run`], after the body. False: the body must run again. See
     /// [`AsyncSection::finish`].
     pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
-        block_on(self.as_async().finish(body_succeeded)).inspect(|&done| {
+        block_on(self.finish_async(body_succeeded))
+    }
+
+    /// For such bindings.
+    #[doc(hidden)]
+    pub async fn finish_async(&mut self, body_succeeded: bool) -> Result<bool> {
+        self.as_async().finish(body_succeeded).await.inspect(|&done| {
             if !done {
                 self.1.begin_try(&mut self.0)
             }
