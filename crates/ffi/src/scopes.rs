@@ -39,7 +39,7 @@ struct Scope {
     copies: usize,
     /// The mark of the scope that it began within.
     outer: Option<usize>,
-    /// The rest is not looked for while the thread has no other scope.
+    /// For a scope in its maker's frame, the rest is not looked for while the thread has no other.
     stack_end: Option<usize>,
     is_on_stack: bool,
     /// That of its maker, if it lies in the maker's own frame.
@@ -171,6 +171,7 @@ pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies:
             return_address: None,
             trail: None,
         };
+        let is_in_makers_frame = ((&raw const scope).addr()..frame).contains(&mark.place);
         if let Some(oldest) = scopes.first_mut() {
             let stack = Stack::walk();
             // To lie between the frames is not enough: a fiber's stack may be an array in one of them.
@@ -179,8 +180,12 @@ pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies:
                 stack.adopt(oldest);
             }
             stack.adopt(&mut scope);
-            scope.trail = scope.is_on_stack.then(|| stack.trail(mark, oldest.frame));
+            let last_frame = oldest.return_address.map_or(usize::MAX, |_| oldest.frame);
+            scope.trail = scope.is_on_stack.then(|| stack.trail(mark, last_frame));
             scope.outer = scopes.iter().rfind(|it| stack.has(it)).map(|it| it.mark.value);
+        } else if !is_in_makers_frame {
+            // Its maker may return, and then nothing shows its stack.
+            Stack::walk().adopt(&mut scope);
         }
         scopes.push(scope);
         Arc::into_raw(own.clone()).cast()

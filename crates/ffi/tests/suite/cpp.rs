@@ -133,6 +133,7 @@ fn each_fiber_follows_pointers_through_its_own_section() {
     for compiler in ["g++ -std=c++20 -O0", "clang++ -std=c++20 -O2 -fPIC -fvisibility=hidden"] {
         let binary = compile(&cluster, compiler, &program("cpp/fibers.cpp"), "holdfast");
         run(&cluster, &binary, &["a_fiber_may_change_threads_between_its_sections"]);
+        run(&cluster, &binary, &["a_kept_scope_is_its_fibers"]);
         run(&cluster, &binary, &["the_newer_of_two_kept_scopes_wins"]);
         run(&cluster, &binary, &["fibers_keep_their_sections_apart"]);
         run(&cluster, &binary, &["a_fiber_with_no_section_uses_its_threads"]);

@@ -112,15 +112,34 @@ static void a_fiber_may_change_threads_between_its_sections() {
   CHECK(peek(roaming.addr()) == deposited);
 }
 
+struct Kept {
+  Section section{ours()};
+  const holdfast::Using scope{section};
+};
+
+__attribute__((noinline)) static std::unique_ptr<Kept> begin_far_down(int levels = 4) {
+  volatile char frame[8192];
+  frame[0] = 0;
+  auto kept = levels ? begin_far_down(levels - 1) : std::make_unique<Kept>();
+  return (void)+frame[0], std::move(kept);
+}
+
+static void a_kept_scope_is_its_fibers() {
+  work = [] {
+    const Ptr<Account> account(fresh(8));
+    const auto kept = begin_far_down();
+    yield();
+    account->balance = 10;
+    CHECK(kept->section.load(account).balance == 10);
+  };
+  for (int round = 0; round < 10; ++round) start_fibers(stacks_apart), yield(), finish_fibers();
+}
+
 // They lie on the heap, and their maker has returned, just as with a suspended coroutine.
 static void the_newer_of_two_kept_scopes_wins() {
-  struct Kept {
-    Section section{ours()};
-    const holdfast::Using scope{section};
-  };
   const Ptr<Account> account(fresh(8));
   std::unique_ptr<Kept> both[2];
-  for (auto &kept : both) kept = std::make_unique<Kept>();
+  for (auto &kept : both) kept = begin_far_down();
   account->balance = 10;
   both[1].reset();
   CHECK(account->balance == 0);
@@ -152,4 +171,4 @@ static void so_do_coroutines() {
 }
 
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
-     CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins))
+     CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
