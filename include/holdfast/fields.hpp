@@ -160,11 +160,14 @@ constexpr const volatile void *address_of(const Field &field) {
   return std::addressof(field);
 }
 
-// A list of braces suits the second. So the call is ambiguous if T has as many elements, whether or not they may be initialised.
+// Any list suits the second. So the call is ambiguous if T has such elements, whether or not they may be initialised.
 template <class T>
 struct Rivals {
+  struct Any {
+    Any(...);
+  };
   struct AnyList {
-    AnyList(std::initializer_list<int>);
+    AnyList(std::initializer_list<Any>);
   };
   static void choose(const T &);
   static void choose(const AnyList &);
@@ -175,6 +178,8 @@ template <std::size_t Count>
 struct Aggregate {
   template <class T, class... More>
   static auto initialise() -> std::enable_if_t<Count == 0, std::void_t<decltype(T{std::declval<More>()...})>>;
+  template <class T, class... More>
+  static auto exceed() -> std::enable_if_t<Count == 0, decltype(Rivals<T>::choose({std::declval<More>()...}))>;
   template <class T, class Visitor>
   static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &, const Visitor &visitor) { return visitor(""); }
   template <class T>
@@ -211,8 +216,8 @@ struct Aggregate {
   struct Aggregate<tens + ones> {                                                                                           \
     template <class T, class... More>                                                                                       \
     static auto initialise() -> std::void_t<decltype(T{HOLDFAST_LIST(HOLDFAST_BRACES, tens, ones), std::declval<More>()...})>; \
-    template <class T>                                                                                                      \
-    static auto exceed() -> decltype(Rivals<T>::choose({HOLDFAST_LIST(HOLDFAST_BRACES, tens, ones)}));                      \
+    template <class T, class... More>                                                                                       \
+    static auto exceed() -> decltype(Rivals<T>::choose({HOLDFAST_LIST(HOLDFAST_BRACES, tens, ones), std::declval<More>()...})); \
     template <class T, class Visitor>                                                                                       \
     static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &object, const Visitor &visitor) {                      \
       const auto &[HOLDFAST_LIST(HOLDFAST_NAME, tens, ones)] = object;                                                      \
@@ -244,14 +249,23 @@ HOLDFAST_AGGREGATES(50) HOLDFAST_AGGREGATES(60) HOLDFAST_AGGREGATES(70) HOLDFAST
 
 // Whether a T can be initialised with so many pairs of braces, and then values of these types.
 template <class T, std::size_t Braces, class More = Types<>, class = void>
-inline constexpr bool takes = false;
+inline constexpr bool is_initialised_by = false;
 template <class T, std::size_t Braces, class... More>
-inline constexpr bool takes<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template initialise<T, More...>())> = true;
+inline constexpr bool is_initialised_by<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template initialise<T, More...>())> = true;
 
-template <class T, std::size_t Count, class = void>
-inline constexpr bool has_elements = Count <= 100;
-template <class T, std::size_t Count>
-inline constexpr bool has_elements<T, Count, decltype(Aggregate<Count>::template exceed<T>())> = false;
+template <class T, std::size_t Braces, class More = Types<>, class = void>
+inline constexpr bool has_elements = Braces <= 100;
+template <class T, std::size_t Braces, class... More>
+inline constexpr bool has_elements<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template exceed<T, More...>())> = false;
+
+// GCC initialises no struct at all whose flexible array's elements have a constructor or a default value.
+template <class T>
+inline constexpr bool takes_no_list = !is_initialised_by<T, 0> && has_elements<T, 1>;
+
+template <class T, std::size_t Braces, class More = Types<>, bool = takes_no_list<T>>
+inline constexpr bool takes = is_initialised_by<T, Braces, More>;
+template <class T, std::size_t Braces, class More>
+inline constexpr bool takes<T, Braces, More, true> = has_elements<T, Braces, More>;
 
 struct AnyValue {
   template <class T>

@@ -45,6 +45,14 @@ constexpr Tail tail_among(Types<Fields...>) {
   else return tail_among<is_exempt, true>(std::tuple_element_t<sizeof...(Fields) - 1, std::tuple<Types<Fields>...>>{});
 }
 
+// For a struct that cannot be taken apart. No other last element refuses a value of every type.
+template <class T>
+constexpr bool ends_in_flexible_array() {
+  constexpr std::size_t count = count_elements<T>();
+  if constexpr (count == 0 || count == unknown_count) return false;
+  else return !is_initialised_by<T, count - 1, Types<AnyValue>>;
+}
+
 // To the standard library, `int[0]` is no array.
 template <class T, class = void>
 inline constexpr bool has_bytes = false;
@@ -59,6 +67,7 @@ constexpr Tail tail_of() {
   else if constexpr (!std::is_class_v<T> && !std::is_union_v<T>) return Tail::none;
   else if constexpr (is_of_standard_library<T>) return Tail::none;
   else if constexpr (can_take_apart<T, is_exempt>()) return tail_among<is_exempt, std::is_union_v<T>>(FieldTypes<T>{});
+  else if constexpr (std::is_class_v<T> && std::is_aggregate_v<T>) return ends_in_flexible_array<T>() ? Tail::flexible : Tail::none;
   else return Tail::none;
 }
 

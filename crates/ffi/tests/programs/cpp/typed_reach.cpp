@@ -30,6 +30,27 @@ struct ListedLater : Unlisted {
   HOLDFAST_FIELDS(ListedLater, count, stops);
 };
 #endif
+struct WithUnion {
+  union {
+    long count;
+    double distance;
+  };
+  long stops[];
+};
+struct Counted {
+  long count;
+};
+struct WithBase : Counted {
+  long stops[];
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<WithUnion> = true;
+template <>
+inline constexpr bool holdfast::allow_pointers<WithBase> = true;
+struct Tree {
+  long count;
+  Ptr<Tree> children[];
+};
 struct OfOne {
   long count, stops[1];
 };
@@ -71,6 +92,10 @@ static void a_last_array_goes_on_to_the_end_of_its_block() {
   check_tail<OfOne>(700, 20000);
   check_tail<ListedFirst>(700, 0);
   check_tail<FromC>(700, 1), check_tail<ListedLater>(700, 1);
+  check_tail<WithUnion>(700, 1), check_tail<WithBase>(700, 1);
+  const Ptr<Tree> tree(fresh(2 * HF_PAGE_SIZE));
+  poke(tree.addr(), 700), poke(tree.addr() + 8 * 700, tree.addr());
+  for (const Mode mode : {Mode::writing, Mode::read_only}) CHECK(ours().run([=](Section &) { return tree->children[tree->count - 1]; }, mode) == tree);
   const Ptr<EndsInOne> truck(fresh(64));
   ours().run([=](Section &) { truck->route.count = 5, (&truck->route.stops[0])[truck->route.count] = 7; });
   CHECK(peek(truck.addr() + 56) == 7);
