@@ -9,6 +9,7 @@ If the program derives a struct with a flexible array from the element's type, e
 
 **Why it is open.** Any bound on what is read would give wrong values for a longer tail, which is worse. Nor does `alloc<T>(n)` tell, since that is also how a long tail is allocated.
 Only the accesses do, and reading each page at its first fault fails twice: a read that loses its try cannot throw from there, and a system call such as `write` gets an error for a closed page instead of a fault.
+A prototype gave the first element the 128 KiB that a later one gets. The conflict was gone, but a struct with a tail of 320 KB, which works now, was refused.
 `std::array<T, 1>`, `*` and `field` read only the element.
 
 **Test.** `cpp::the_first_of_many_structs_that_end_in_an_array_of_one_is_read_alone`, expected to fail.

@@ -19,6 +19,8 @@ If a part comes first, and then a whole that crosses pages, each keeps its addre
 | tried | result |
 |---|---|
 | Keep the copies in a mirror, as writing sections do | Built. A cached section that visits ten pages took 140 to 151 µs of CPU instead of 17 to 20, and a scan 67 to 70 ns for each object instead of 26 to 29. Each page takes a system call under a lock that all threads share. Not kept. |
+| Keep such a mirror from one section to the next, with up to 1,024 pages open | Built as a prototype, which passes the test. Ten pages that it had open took 14 to 17 µs of CPU instead of 22, and ten of 4,000 cached ones 114 to 123 instead of 32 to 34 (three runs in turn, on a crowded machine). Not kept, for what follows from its design: read-only programs would get [the handler](bug-arrow-installs-handler.md), idle threads would hold the addresses and mappings [that writers need](bug-ptr-whole-refused.md), and a stray read would find an earlier snapshot's values. |
+| Give each page's copy wide margins | Reasoned. Two parts on two pages still lie apart. A `borrow` may later span any two objects, so only a mirror has room for every case. |
 | Refuse the whole | Reasoned. It fails `p->x` followed by `p.borrow(n)`, in programs that compare no addresses. |
 | Run again with a mirror | That gave writing sections [a crash and an endless loop](bug-ptr-part-retry.md). |
 
