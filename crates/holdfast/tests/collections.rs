@@ -399,6 +399,10 @@ fn so_is_one_among_many_that_are_live() {
             let error = set(&mut section).and_then(|()| ending(&mut section)).unwrap_err();
             assert!(error.to_string().contains("destroyed") && section.commit().is_err(), "{error}");
         }
+        // What a load reserves beside its try may take the array's place.
+        let mut load = space.begin_load().unwrap();
+        let error = set(&mut load).and_then(|()| load.alloc(8, Addr(0))).unwrap_err();
+        assert!(error.to_string().contains("destroyed") && load.commit().is_err(), "{error}");
     }
 }
 

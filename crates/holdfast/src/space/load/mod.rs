@@ -193,6 +193,8 @@ impl AsyncSection {
         if let Some(start) = self.loading().heap.alloc(len) {
             return Ok(Some(start));
         }
+        // The reservation, or what the try then catches up with, may take the place of a destroyed array that it has used.
+        self.check_arrays().await?;
         self.reserve(len).await?;
         Ok(self.loading().heap.alloc(len))
     }
