@@ -8,7 +8,7 @@
 
 **Tried.** Counting reads only while the run is the foreground job. Then a copy under `su -c` or `setsid` that had read a line was restarted without it, and the run exited with 0, as another model found. That was undone.
 
-**Fix.** It does not matter who has read, unless the successor reads. So the successor gets a terminal of its own, on which any read is its own. That always has a line waiting, and the kernel kills the copy's process group before a read of it returns. The run then fails, and says why.
+**Fix.** It does not matter who has read, unless the successor reads. So the successor gets a terminal of its own, on which any read is its own. The kernel kills the copy's process group before a read of it returns. At first it always had a line waiting: see [trap-types-enter](bug-trap-types-enter.md). The run then fails, and says why.
 
 **Cost.** A copy that did read runs again as far as its first read, before the run fails. A child that has left the copy's process group gets one empty line there.
 

@@ -35,10 +35,9 @@ const PORT_RANGE: std::ops::Range<u16> = 10_000..30_000;
 pub fn free_addresses(count: usize) -> io::Result<Vec<NodeInfo>> {
     let blocks = PORT_RANGE.len() / usize::from(PORTS_PER_NODE);
     let ports = rand::seq::index::sample(&mut rand::rng(), blocks, blocks).into_iter();
-    let mut ports = Vec::from_iter(ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE));
-    PortBook::of_user().put_unused_first(&mut ports);
-    let nodes: Vec<NodeInfo> =
-        ports.into_iter().filter(|&first| reserve(first).is_ok()).take(count).map(loopback).collect();
+    let ports = Vec::from_iter(ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE));
+    let chosen = PortBook::of_user().choose(ports, count, |first| reserve(first).is_ok());
+    let nodes = Vec::from_iter(chosen.into_iter().map(loopback));
     if nodes.len() < count {
         return Err(io::Error::other(format!("there are not enough free ports for {count} nodes")));
     }

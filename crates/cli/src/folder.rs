@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::{process, thread};
 
 use anyhow::{Context, bail};
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{AtFlags, FlockOperation, flock, fstat, statat};
 use rustix::io::Errno;
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -45,12 +45,24 @@ impl OpenFolder {
 
     /// Its present name, unless it was deleted.
     pub fn path(&self) -> Option<PathBuf> {
-        fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd())).ok().filter(|it| it.exists())
+        fs::read_link(self.own_path()).ok().filter(|it| it.exists())
+    }
+
+    /// A path to it for this process, while it is open.
+    pub fn own_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
 
     /// A path to it for this user's other processes on this machine, while it is open.
     pub fn lasting_path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd()).into()
+    }
+
+    /// Whether it was deleted, or another file has taken the place of its `lock`. What has its name is then another's.
+    pub fn is_lost(&self, lock: &File) -> bool {
+        let now = statat(&self.0, lock_path(Path::new(".")), AtFlags::empty());
+        self.0.metadata().is_ok_and(|it| it.nlink() == 0)
+            || now.is_ok_and(|now| fstat(lock).is_ok_and(|it| it.st_ino != now.st_ino))
     }
 
     /// Makes `known` its present name, and returns whether that was another.

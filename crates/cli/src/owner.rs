@@ -1,6 +1,6 @@
 //! Tells the folder of `holdfast up` or `holdfast run` from a copy of it.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
@@ -36,14 +36,36 @@ impl Owner {
         Ok(Owner { path: fs::canonicalize(dir)?, inode: Some(found.ino()), born: found.created().ok() })
     }
 
+    fn may_be(&self, found: &Owner) -> bool {
+        self.inode.zip(found.inode).is_none_or(|(then, now)| then == now)
+            && self.born.zip(found.born).is_none_or(|(then, now)| then == now)
+    }
+
+    /// Where the original of `copy` is. If it was renamed, it is found beside its former name or beside the copy.
+    pub fn present_path(&self, copy: &Path) -> PathBuf {
+        let is_at = |path: &Path| Owner::of(path).is_ok_and(|it| self.may_be(&it));
+        if is_at(copy) || is_at(&self.path) {
+            return self.path.clone();
+        }
+        let parents = self.path.parent().map(Path::to_owned).into_iter().chain([copy.join("..")]);
+        let entries = parents.filter_map(|it| fs::read_dir(it).ok()).flatten().flatten();
+        let renamed =
+            entries.filter(|it| Some(it.ino()) == self.inode).map(|it| it.path()).find(|it| is_at(it));
+        renamed.and_then(|it| fs::canonicalize(it).ok()).unwrap_or_else(|| self.path.clone())
+    }
+
+    /// Whether `dir` is another folder, at another place in the owner's file system. A move there would have kept the folder.
+    pub fn was_not_moved_to(&self, dir: &Path) -> io::Result<bool> {
+        let (here, device) = (Owner::of(dir)?, fs::metadata(dir)?.dev());
+        let above = self.path.ancestors().skip(1).find_map(|it| fs::metadata(it).ok());
+        Ok(!self.may_be(&here) && here.path != self.path && above.is_some_and(|it| it.dev() == device))
+    }
+
     pub fn relation(&self, dir: &Path, has_the_cluster: impl Fn(&Path) -> bool) -> io::Result<Relation> {
-        let here = Owner::of(dir)?;
-        let is_same = self.inode.zip(here.inode).is_none_or(|(then, now)| then == now)
-            && self.born.zip(here.born).is_none_or(|(then, now)| then == now);
+        let (is_same, path) = (self.may_be(&Owner::of(dir)?), self.present_path(dir));
         let ours = fs::metadata(dir)?;
-        let other =
-            fs::metadata(&self.path).ok().filter(|it| (it.dev(), it.ino()) != (ours.dev(), ours.ino()));
-        Ok(match other.filter(|_| has_the_cluster(&self.path)) {
+        let other = fs::metadata(&path).ok().filter(|it| (it.dev(), it.ino()) != (ours.dev(), ours.ino()));
+        Ok(match other.filter(|_| has_the_cluster(&path)) {
             // The copy has taken our name. On another device, this could be a snapshot of it.
             Some(other) if is_same && self.inode.is_some() && other.dev() == ours.dev() => Relation::Same,
             Some(_) => Relation::Copy,

@@ -49,7 +49,7 @@ pub struct Cluster<'a> {
     pub location: Location,
     /// The run's folder, under its present name.
     pub dir: PathBuf,
-    dir_handle: OpenFolder,
+    pub dir_handle: OpenFolder,
     /// Once programs may write, if the data is in that folder.
     seal: Option<Seal>,
     nodes_key: KeyId,

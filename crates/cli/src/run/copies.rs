@@ -102,6 +102,7 @@ impl<'a> Copies<'a> {
 
     /// Starts what is due. Returns whether it is time to [judge](Copies::judge) some that have ended.
     pub fn tend(&mut self, cluster: &mut Cluster) -> anyhow::Result<bool> {
+        self.input.tend();
         if !self.replaced.is_empty() && Instant::now() >= self.revoke_at {
             match cluster.shut_out(&self.replaced) {
                 Ok(()) => self.replaced.clear(),

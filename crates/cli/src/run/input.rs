@@ -17,7 +17,7 @@ use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
-use super::terminal::{self, Reads, Trap};
+use super::terminal::{self, HasRead, Reads, Trap};
 use crate::folder::TICK;
 
 const MOST_KEPT_MIB: usize = 64;
@@ -99,6 +99,13 @@ impl Input {
         Ok(())
     }
 
+    /// Call it often while a copy runs.
+    pub fn tend(&mut self) {
+        if let Input::Terminal(Some(reads)) = self {
+            reads.look();
+        }
+    }
+
     /// Call when the copy has ended. Fails if what it took for the input's end was an error, or if it wanted what is gone.
     pub fn take_back(&mut self) -> anyhow::Result<()> {
         ensure!(!matches!(self, Input::TornTerminal(trap) if trap.is_sprung()), TYPED_IS_GONE);
@@ -121,10 +128,13 @@ impl Input {
     /// Fails if the next copy cannot have all that the last one was given.
     pub fn rewind(&mut self) -> anyhow::Result<()> {
         match self {
-            Input::Terminal(Some(reads)) if reads.are_seen() => {
-                *self = Input::TornTerminal(Trap::new().context(TYPED_IS_GONE)?);
-            }
-            Input::Terminal(_) | Input::TornTerminal(_) => {}
+            Input::Terminal(reads) => match reads.as_mut().map_or(HasRead::Perhaps, Reads::look) {
+                HasRead::No => {}
+                seen => {
+                    *self = Input::TornTerminal(Trap::new(seen == HasRead::Likely).context(TYPED_IS_GONE)?)
+                }
+            },
+            Input::TornTerminal(_) => {}
             Input::File(file, start) => {
                 // With a position of its own, which no surviving child of the last copy can move.
                 if let Ok(again) = File::open("/proc/self/fd/0") {

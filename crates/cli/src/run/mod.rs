@@ -205,13 +205,16 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
 }
 
 fn save(site: &Site, mut cluster: Cluster, record: &mut Record) -> anyhow::Result<()> {
-    let (floors, draft) = retry(site, "the backup", || {
+    let floors = retry(site, "the backup", || {
         cluster.tend();
-        record.follow(&cluster.dir);
-        let draft = record.prepare_draft()?;
-        Ok((cluster.back_up(&draft)?, draft))
+        let name = cluster.dir.clone();
+        record.follow(&name);
+        let floors = cluster.back_up(&record.prepare_draft()?)?;
+        // The backup goes by the name, and a copy that has taken that has a part of the draft.
+        ensure!(cluster.dir_handle.path().as_ref() == Some(&name), "{} was renamed", name.display());
+        Ok(floors)
     })?;
-    let path = record.take_backup(&draft, floors)?;
+    let path = record.take_backup(&cluster.dir_handle, floors)?;
     tracing::info!("saved the space in {}", path.display());
     Ok(())
 }

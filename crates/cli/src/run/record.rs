@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disks::Marks;
 use crate::floors::Floors;
-use crate::folder::{record_path, write_json};
+use crate::folder::{OpenFolder, record_path, write_json};
 use crate::owner::{Owner, Relation};
 use crate::seal;
 
@@ -158,26 +158,32 @@ impl Record {
 
     /// Where to write this run's backup. What an interrupted one has left there is deleted.
     pub fn prepare_draft(&self) -> anyhow::Result<PathBuf> {
-        let folder = self.cluster.folder(&self.dir).join("saving");
-        let _ = fs::remove_dir_all(&folder);
-        fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
-        Ok(folder.join("backup"))
+        let draft = self.draft();
+        let folder = draft.parent().expect("it is in a folder");
+        let _ = fs::remove_dir_all(folder);
+        fs::create_dir(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        Ok(draft)
+    }
+
+    fn draft(&self) -> PathBuf {
+        self.cluster.folder(&self.dir).join("saving/backup")
     }
 
     fn backup_of(&self, run: u64) -> PathBuf {
         self.dir.join(format!("run-{run}.backup"))
     }
 
-    /// Takes the `draft` in place of the last backup, and returns its new path.
-    pub fn take_backup(&mut self, draft: &Path, floors: Option<Floors>) -> anyhow::Result<PathBuf> {
+    /// Takes the draft in place of the last backup, and returns its new path. A rename of the `folder` meanwhile does no harm.
+    pub fn take_backup(&mut self, folder: &OpenFolder, floors: Option<Floors>) -> anyhow::Result<PathBuf> {
+        let name = std::mem::replace(&mut self.dir, folder.own_path());
         let is_ours = Record::load(&self.dir)?.as_ref() == Some(self);
-        ensure!(is_ours, "another run has taken {} over", self.dir.display());
+        ensure!(is_ours, "another run has taken {} over", name.display());
         // Such a file is the user's, as after --from.
         while self.backup_of(self.run).symlink_metadata().is_ok() {
             self.run += 1;
         }
         let path = self.backup_of(self.run);
-        fs::rename(draft, &path)?;
+        fs::rename(self.draft(), &path)?;
         File::open(&self.dir)?.sync_all()?;
         let former = self.backup();
         self.backup = Some(self.run);
@@ -187,7 +193,8 @@ impl Record {
         if let Some(former) = former.filter(|it| *it != path) {
             let _ = fs::remove_file(former);
         }
-        Ok(path)
+        self.dir = folder.path().unwrap_or(name);
+        Ok(self.backup_of(self.run))
     }
 
     fn write(&self) -> anyhow::Result<()> {

@@ -102,7 +102,8 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
 
 /// Decides whether a folder with no backup of its newest state may go on from the disks that it names.
 fn take_over(args: &Args, last: &Record, relation: Relation, file: &mut ClusterFile) -> anyhow::Result<()> {
-    let owner = last.cluster.owner.path.display();
+    let owner = last.cluster.owner.present_path(&args.dir);
+    let owner = owner.display();
     if last.cluster.disks.is_some() {
         // Those were not copied, so they are whole. Their marks let only one folder have them.
         ensure!(

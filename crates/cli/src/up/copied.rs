@@ -43,16 +43,17 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyho
         let has_it =
             |other: &Path| ClusterFile::load(cluster_file_in(other)).is_ok_and(|it| it.id == file.id);
         let relation = owner.relation(dir, has_it)?;
+        let original = owner.present_path(dir);
         ensure!(
             relation == Relation::Same && !seal::is_broken(dir) || !in_use_files(dir).any(|it| it.exists()),
             "this folder's files were copied from {}, or moved from another file system, before its cluster had been stopped. If nodes \
              ran meanwhile, it lacks commits and holds parts of sections. Copy it again after `holdfast down`. If no node ran \
              meanwhile, delete {}/node*/{IN_USE_FILE} and run this again",
-            owner.path.display(),
+            original.display(),
             dir.display()
         );
-        if relation == Relation::Copy {
-            tracing::warn!("this is a copy of {}, whose keys do not open it", owner.path.display());
+        if relation == Relation::Copy || owner.was_not_moved_to(dir)? {
+            tracing::warn!("this is a copy of {}, whose keys do not open it", original.display());
             let nodes = file.nodes();
             let may_move = dir.join(MOVABLE_FILE).exists()
                 && nodes.iter().all(|it| it.machine() == loopback(0).machine());

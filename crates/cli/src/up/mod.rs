@@ -82,6 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     folder::hold(&args.dir, &stop)?;
+    let lock = File::open(folder::lock_path(&args.dir))?;
     ensure!(
         !folder::record_path(&args.dir).exists(),
         "{0} belongs to `holdfast run`. To look at its space, use `holdfast run --dir {0} -- bash`",
@@ -124,6 +125,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut dead: Vec<(NodeId, Instant)> = Vec::new();
     while !stop.load(Ordering::Relaxed) {
         thread::sleep(TICK);
+        ensure!(!handle.is_lost(&lock), "{} was deleted or replaced, so its cluster stops", name.display());
         seal.tend();
         if handle.follow(&mut name) {
             nodes.move_to(&name);

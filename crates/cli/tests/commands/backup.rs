@@ -309,8 +309,15 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     fails(&folder, &restore_words(&source.folder().join("b.backup")), "another backup");
     target.start_all();
     target.wait_healthy();
-    assert_contains(&succeeds(&folder, "status --cluster cluster.toml"), "RESTORING");
-    fails(&folder, "status --cluster cluster.toml --wait 1", "RESTORING");
+    // One look may fall into the moment in which the root is handed back to its usual leader.
+    for (code, options) in [(0, ""), (1, "--wait 1")] {
+        eventually("it says RESTORING", || {
+            let (out, errors) = exits(code, &folder, &format!("status --cluster cluster.toml {options}"));
+            let said = [out, errors][code as usize].clone();
+            assert!(said.contains("RESTORING") || said.contains("the root has no leader"), "{said}");
+            said.contains("RESTORING")
+        });
+    }
     assert!(
         matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(why)) if why.contains("restore"))
     );

@@ -61,7 +61,9 @@ impl Stepped {
                 return self;
             }
             assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
-            assert!(self.command.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
+            if self.command.0.try_wait().unwrap().is_some() {
+                panic!("`holdfast {words}` ended too soon: {:?}", std::io::read_to_string(&self.said));
+            }
             self.step();
         }
     }
@@ -108,18 +110,23 @@ impl Stepped {
 
     fn await_stop(&self) {
         let deadline = Instant::now() + TIMEOUT;
-        while !self.states().all(|state| matches!(state, 'T' | 'Z')) {
+        while !self.threads().all(|(state, _)| matches!(state, 'T' | 'Z')) {
             assert!(Instant::now() < deadline, "it has not stopped");
             std::thread::sleep(STEP / 10);
         }
     }
 
     /// Time in which it only waits for a core does not count, or a busy machine would leave it too little to stay attached.
+    /// Each thread gets a turn, since waking them all can take the whole step, and only one of them beats.
     fn step(&self) {
         let enough = self.cpu_time() + STEP;
+        let before = Vec::from_iter(self.threads().map(|(_, account)| account));
         self.signal(Signal::CONT);
         std::thread::sleep(STEP);
-        while self.cpu_time() < enough && self.states().any(|state| state == 'R') {
+        while self
+            .threads()
+            .any(|(state, account)| state == 'R' && (self.cpu_time() < enough || before.contains(&account)))
+        {
             std::thread::sleep(STEP);
         }
     }
@@ -135,11 +142,12 @@ impl Stepped {
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
-    /// Of each of its threads, as `ps` shows them.
-    fn states(&self) -> impl Iterator<Item = char> {
+    /// The state of each, as `ps` shows it, and the scheduler's account of it, which changes whenever it has run.
+    fn threads(&self) -> impl Iterator<Item = (char, Option<String>)> {
         let threads = fs::read_dir(format!("/proc/{}/task", self.command.0.id())).unwrap().flatten();
         threads.filter_map(|it| {
-            fs::read_to_string(it.path().join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
+            let read = |name| fs::read_to_string(it.path().join(name)).ok();
+            Some((read("stat")?.rsplit_once(") ")?.1.chars().next()?, read("schedstat")))
         })
     }
 

@@ -137,6 +137,43 @@ fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
 }
 
 #[test]
+fn a_copy_of_a_renamed_folder_gets_keys_of_its_own() {
+    let renames = [
+        ("mv first live; cp -a live copy", "live", "copy"),
+        ("mv first live; cp -a live first", "live", "first"),
+        ("mkdir far; mv first far/live; cp -a far/live copy", "far/live", "copy"),
+    ];
+    for (renaming, original, copy) in renames {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        let (_first, _) = Background::start(folder, "up --dir first --nodes 1", "Ctrl-C");
+        succeeds(folder, "down --dir first");
+        crate::run::shell(folder, renaming);
+        let keys = |name: &str| fs::read(folder.join(name).join("program.toml")).unwrap();
+        let before = keys(original);
+        let (_copy, _) = Background::start(folder, &format!("up --dir {copy}"), "Ctrl-C");
+        assert!(keys(copy) != before, "{renaming}");
+        let (_original, _) = Background::start(folder, &format!("up --dir {original}"), "Ctrl-C");
+        assert!(keys(original) == before, "{renaming}");
+    }
+}
+
+#[test]
+fn an_up_whose_folder_was_deleted_or_emptied_leaves_the_next_cluster_there_alone() {
+    for deleting in ["state", "state/*"] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        let (mut first, _) = Background::start(folder, "up --dir state --nodes 1", "Ctrl-C");
+        // Files may come under it.
+        crate::run::shell(folder, &format!("until rm -rf {deleting}; do :; done"));
+        let (_second, _) = Background::start(folder, "up --dir state --nodes 1", "Ctrl-C");
+        assert_eq!(first.exit_code(), Some(1));
+        assert!(folder.join("state/node0/in-use").exists());
+        assert_eq!(count(&attach(&folder.join("state")), 1), 1);
+    }
+}
+
+#[test]
 fn a_copy_runs_beside_its_original() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -119,6 +119,17 @@ fn a_copy_of_the_folder_leaves_the_originals_disks_alone() {
 }
 
 #[test]
+fn so_does_a_copy_of_a_renamed_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_and_kill(folder, 1);
+    shell(folder, "mv state live; mkdir copy; cp -a live copy/state");
+    assert_refused(&folder.join("copy"), "", "/live before that had saved");
+    shell(folder, "mv live state");
+    assert_eq!(count_in_run(folder, "", 0), 1);
+}
+
+#[test]
 fn a_copy_of_the_folder_leaves_the_disks_of_a_moved_original_alone() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -37,10 +37,8 @@ fn the_backup_has_every_commit_of_a_program_with_another_key_that_never_stops() 
     assert!((confirmed..=confirmed + 1).contains(&saved), "{saved} of {confirmed}");
 }
 
-#[test]
-fn no_program_can_attach_during_the_backup() {
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
+/// A run whose counter stands at 1 and whose program is ending. It runs this line in `folder` before each backup.
+fn end_with_line_before_backup(folder: &Path, line: &str) -> Background {
     let real = holdfast_testbed::binary();
     std::os::unix::fs::symlink(real, folder.join("holdfast")).unwrap();
     let mut command = tied(folder.join("holdfast"));
@@ -49,11 +47,29 @@ fn no_program_can_attach_during_the_backup() {
     let mut run = Background(command.spawn().unwrap());
     eventually("its program runs", || folder.join("begun").exists());
     count(&attach(&folder.join("state")), 1);
-    // The run takes its backup by its own path, where this now holds it up.
-    let script =
-        r#"if [ $1 = backup ]; then touch held; until [ -e go ]; do sleep 0.1; done; fi; exec "$REAL" "$@""#;
+    // The run takes its backup by its own path.
+    let script = format!(r#"if [ $1 = backup ]; then {line}; fi; exec "$REAL" "$@""#);
     shell(folder, &format!("printf '%s\\n' '#!/bin/sh' '{script}' >slow; chmod +x slow; mv slow holdfast"));
     drop(run.0.stdin.take());
+    run
+}
+
+#[test]
+fn a_run_saves_its_own_folder_although_a_copy_takes_its_name_during_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let mut run = end_with_line_before_backup(folder, "mkdir kept && mv state kept && cp -a kept/state .");
+    assert_eq!(run.exit_code(), Some(0));
+    succeeds(folder, "down --dir kept/state");
+    fails(folder, "down --dir state", "was not saved");
+    assert_eq!(count_in_run(&folder.join("kept"), "--disks others", 0), 1);
+}
+
+#[test]
+fn no_program_can_attach_during_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let mut run = end_with_line_before_backup(folder, "touch held; until [ -e go ]; do sleep 0.1; done");
     eventually("the backup has begun", || folder.join("held").exists());
     assert_contains(&Space::attach(folder.join("state/cluster.toml")).err().unwrap().to_string(), "closed");
     shell(folder, "touch go");
