@@ -20,7 +20,7 @@ Not dropping would keep the object alive for good, with a wrong count. The stop 
 |---|---|
 | copying an older `shared_ptr`; `std::exception_ptr` | See above. |
 | locks, atomic writes, input, system calls | Others have seen the effect before the try is known to stand. |
-| making a `std::regex`, `std::format`, `std::system_error`, reading from a stream | Each needs stand-ins for more of libstdc++'s compiled code. None was written. Searching with an older `std::regex` worked in a trial. |
+| making a `std::regex`, `std::format`, `std::system_error`, reading from a stream | Each needs stand-ins for more of libstdc++'s compiled code. None was written. Making a `std::regex` stops first at `ctype::do_tolower`, and its code also refers to `collate`, `regex_error` and reading numbers from an `istringstream`. Searching with an older `std::regex` worked in a trial. |
 
 Throwing `Invalid` instead would keep the process alive. But the reference promises the stop, and it holds alike in a static's initialiser or a pure function, which no section can leave.
 
