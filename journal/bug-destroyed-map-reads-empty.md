@@ -19,6 +19,10 @@ That is [a round trip for each array](bug-many-arrays-crawl.md) whose line is no
 
 **What stays.** Once the memory is allocated again, the handle is like any pointer to a freed block (freed-memory-is-read).
 With the handles that programs have stored, no check can see that: destroy an array and create one of the same size, and the two handles have the same 32 bytes. The test shows it.
-New handles would need a serial number, to be compared with one in the block. Every operation of every section would then read one line at one home, which is what handles exist to avoid. That was not built.
+New handles would need a serial number, to be compared with one in the block. Every operation of every section would then read one line at one home, which is what handles exist to avoid.
+
+**Tried.** A prototype for arrays kept a random number in the handle's unused key size, and in a word after the elements. It refused the test's stale handle. But each array then cost a round trip, in writing and in read-only sections: over 200 for 200 arrays, where the tests allow 20.
+From the code, every element would also need that word's home, and 0.2.0 would refuse each new array for its key size. A new layout number would do likewise, so no rolling upgrade could share new arrays. It was not kept.
+Nor can any such number help the handles that are stored already, or a pointer to an element, which is only an address.
 
 **Tests.** `so_is_one_whose_memory_has_been_allocated_again`, which is expected to fail, `a_destroyed_array_is_refused`, `a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty`, `show_says_that_a_collection_was_destroyed` and `test_a_destroyed_collection_is_refused`.
