@@ -7,10 +7,13 @@ A first staging stopped all nodes at once, and showed nothing: the root then wai
 
 **Cause.** A node recorded only changes of the setting. A note of 0.2.0 has none, which reads as "off", so the upgraded node saw no change.
 
-**Fix.** The first sight of the setting is recorded too.
+**First fix.** The first sight of the setting was recorded too. A model that read it saw a second form, and another staged that: a cluster ran this release, went back to 0.2.0, and had the setting switched on and off there. The markers still said "off", as of before the promise, so the next upgrade saw no change and the write was lost again.
 
-**Cost.** One more write of the note and the marker, once for each node.
+**Fix.** A node dates the setting anew at each start and each order, since it cannot know what it has missed. That also covers a node whose replica logged the promise while it heard nothing from the root.
+The directory's note is written for a change alone. A restart waits for the note, and would otherwise never end on a full disk.
+
+**Cost.** A write of the marker at each start and order. Nothing waits for it.
 
 **What is left.** 0.2.0 itself records nothing. If neither the copy's node nor the one that missed the withdrawal has joined the root under this release, they are like machines that [went back with their markers](limits-reviewed.md). `trust-disks off` has not returned in that case, since it waits for every replica.
 
-**Tests.** `trust::nor_does_one_whose_node_was_upgraded_since`, and the case `withdrawal-before-upgrade`.
+**Tests.** `trust::nor_does_one_whose_node_was_upgraded_since`, `nor_does_one_whose_node_has_seen_neither_the_promise_nor_its_withdrawal`, and both tries of the case `withdrawal-before-upgrade`.

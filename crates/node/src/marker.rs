@@ -341,9 +341,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("marker");
         let mut old = note(7, 5);
-        old.trust.follow(true, 3);
+        old.trust.follow(true, 3, 3);
         let mut new = old.clone();
-        new.trust.follow(false, 9);
+        new.trust.follow(false, 9, 9);
         settle(&mut markers(&path), &new);
         assert!(recalled(&path, old).trust.is_withdrawn_since(3));
     }

@@ -86,8 +86,15 @@ impl NoteFile {
     /// Returns whether the disk holds the note.
     #[must_use]
     pub fn follow(&mut self, note: &Note) -> bool {
+        let kept = self.wanted.note.trust;
         self.wanted.note.last_start = note.last_start;
-        if self.wanted.note != *note {
+        // Each start and order dates the setting anew. That is for the markers, and must hold up nothing on a full disk.
+        if kept.agrees_with(note.trust) {
+            self.wanted.note.trust = note.trust;
+        }
+        if self.wanted.note == *note {
+            self.wanted.note.trust = kept;
+        } else {
             self.wanted.note.clone_from(note);
         }
         self.wanted.note.last_start = 0;
@@ -203,6 +210,18 @@ mod tests {
             assert_eq!(recalled, note(&[3]));
             eventually(|| file.follow(&recalled));
         }
+    }
+
+    #[test]
+    fn only_a_change_of_the_setting_for_trusted_disks_waits_for_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut file, mut note) = recall(dir.path());
+        eventually(|| file.follow(&note));
+        fs::create_dir(dir.path().join("note.new")).unwrap();
+        note.trust.follow(false, 5, 5);
+        assert!(file.follow(&note));
+        note.trust.follow(true, 6, 6);
+        assert!(!file.follow(&note));
     }
 
     #[test]

@@ -1,6 +1,9 @@
 """Under 0.2.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
-the time of trust, while the third is dark. That is one old disk, so the write must not be lost. In the control it keeps its own disk."""
+the time of trust, while the third is dark. That is one old disk, so the write must not be lost. In the control it keeps its own disk.
+In the second try the cluster has run this release before, and has gone back."""
 from lab import *
+
+TRIES = 2
 
 
 def start(cluster: Cluster, node: int) -> None:
@@ -11,6 +14,12 @@ def start(cluster: Cluster, node: int) -> None:
 def main(turn: int) -> None:
     use(second_release())
     cluster = Cluster(5, homes=1).found()
+    for release in [PROJECT, second_release()] * turn:
+        use(release)
+        for node in range(5):
+            cluster.kill(node, by=signal.SIGTERM)
+            start(cluster, node)
+            need(cluster.is_healthy(60), "a node did not come back")
     need(cluster.command("trust-disks on").returncode == 0 and cluster.put([0], 1) == "HF_OK", "the new cluster did not serve")
     old, dark, behind = cluster.status()["homes"][0]["replicas"]
     cluster.kill(old, by=signal.SIGTERM)

@@ -40,7 +40,7 @@ pub struct Note {
 
 impl Note {
     /// Takes what another note of the same node knows better of the history, the nodes and the root's members. Returns whether
-    /// that was anything more than [a start](Note::last_start). A note of an unrelated history knows nothing.
+    /// that was anything more than [a start](Note::last_start) or a date. A note of an unrelated history knows nothing.
     pub fn learn_from(&mut self, other: &Note) -> bool {
         let kinship = self.history.kinship(&other.history);
         if kinship == Kinship::Unrelated {
@@ -64,8 +64,8 @@ impl Note {
             has_learned = true;
         }
         if other.trust > self.trust {
+            has_learned |= !self.trust.agrees_with(other.trust);
             self.trust = other.trust;
-            has_learned = true;
         }
         self.last_start = self.last_start.max(other.last_start);
         has_learned

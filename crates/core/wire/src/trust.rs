@@ -29,11 +29,16 @@ pub struct Setting {
 impl Setting {
     /// Takes it from a view of this version. Versions go back if every directory is put back, and the news must still count as later.
     ///
-    /// The first sight counts as a change too, since release 0.2 may have seen a withdrawal and kept no record.
-    pub fn follow(&mut self, is_on: bool, view_version: u64) {
-        if is_on != self.is_on || *self == Setting::default() {
+    /// Up to the version `unseen_until`, it may have been switched on and off while the node was away, or ran release 0.2.
+    pub fn follow(&mut self, is_on: bool, view_version: u64, unseen_until: u64) {
+        if is_on != self.is_on || unseen_until > self.view_version {
             *self = Setting { view_version: view_version.max(self.view_version + 1), is_on };
         }
+    }
+
+    /// Whether they differ in their dates at most.
+    pub fn agrees_with(self, other: Setting) -> bool {
+        self.is_on == other.is_on
     }
 
     /// Whether the promise was withdrawn after the view of that version.

@@ -275,12 +275,24 @@ fn nor_does_a_copy_from_before_the_withdrawal() {
 /// The nodes ran a release that keeps no setting until after the withdrawal.
 #[test]
 fn nor_does_one_whose_node_was_upgraded_since() {
+    put_back_after_an_upgrade(Setting::default());
+}
+
+/// The nodes went back to that release before the promise, so they last saw the setting off.
+#[test]
+fn nor_does_one_whose_node_has_seen_neither_the_promise_nor_its_withdrawal() {
+    let mut last_seen = Setting::default();
+    last_seen.follow(false, 1, 1);
+    put_back_after_an_upgrade(last_seen);
+}
+
+fn put_back_after_an_upgrade(trust: Setting) {
     let (mut world, a) = stage_trusting(5);
     let [upgraded, dark, behind] = members_of_x(&world);
     let old = world.drive(upgraded).disk.copy();
     withdraw_and_write_without(&mut world, a, behind);
     let upgrade = |world: &mut World, node| {
-        world.set_note(node, Note { trust: Setting::default(), ..world.note(node).clone() });
+        world.set_note(node, Note { trust, ..world.note(node).clone() });
         world.start(node);
         world.run_for(2 * SECOND);
     };

@@ -126,8 +126,10 @@ impl Node {
             cx.inputs.identity.last_registered_at =
                 cx.identity.registered_at.or(cx.identity.last_registered_at);
         }
-        if cx.identity.is_registered() {
-            cx.inputs.identity.note.trust.follow(cx.inputs.view.root.trusts_disks, cx.inputs.view.version);
+        if let Some(registered_at) = cx.identity.registered_at {
+            let (is_on, version) = (cx.view.root.trusts_disks, cx.view.version);
+            let unseen_until = cx.view.ordered_at.max(registered_at);
+            cx.inputs.identity.note.trust.follow(is_on, version, unseen_until);
         }
         let members = Some(&cx.view.root.members).filter(|members| members.contains(&cx.me()));
         let starts = members.into_iter().flatten().filter_map(|&node| cx.view.registered_at(node));
