@@ -7,6 +7,7 @@ use holdfast_overlay::Departures;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
+use holdfast_wire::levels::Level;
 use holdfast_wire::time::{Now, Reading, Time};
 use holdfast_wire::timers::Timers;
 use holdfast_wire::view::forcing::LEAP_OF_A_LOSS;
@@ -23,6 +24,8 @@ pub(crate) struct Shared {
     pub config: Config,
     /// The node runs on a throwaway copy. Only then may it be forced on, and then it takes no write.
     pub is_salvage: bool,
+    /// The level at which this node would found the cluster.
+    pub founding_level: Level,
     pub lease: HeldLease,
     pub version_budgets: VersionBudgets,
     pub stamp_ages: StampAges,
@@ -47,6 +50,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {
+        founding_level: config.levels.newest,
         config,
         is_salvage: false,
         lease: HeldLease::default(),

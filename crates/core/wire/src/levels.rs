@@ -75,7 +75,7 @@ impl InForce {
 pub struct Levels {
     /// Stored data of earlier levels opens too, but their messages are not understood.
     pub oldest: Level,
-    /// A new cluster begins at this one.
+    /// A new cluster begins at this one, unless one of its nodes is older.
     pub newest: Level,
 }
 

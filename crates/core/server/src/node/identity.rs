@@ -6,7 +6,7 @@
 use holdfast_wire::identity::{History, Kinship, ProcessId};
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::layout::NodeInfo;
-use holdfast_wire::levels::InForce;
+use holdfast_wire::levels::{InForce, Level};
 use holdfast_wire::note::{Leavers, Note};
 
 use super::{Ending, Node};
@@ -63,6 +63,11 @@ impl Node {
     /// The cluster's level is at least this. The driver stops the node if its release does not speak that.
     pub fn handle_level(&mut self, level: InForce) {
         self.cx.inputs.identity.note.level = self.cx.identity.note.level.join(level);
+    }
+
+    /// The newest level that this node and its peers all speak. A cluster that began above it would shut one out, and its homes wait for that one.
+    pub fn handle_common_level(&mut self, level: Level) {
+        self.cx.shared.founding_level = level;
     }
 
     /// A history begins in the root's log, and nobody may hear of it before that is on a disk.

@@ -63,7 +63,7 @@ impl Leader {
             leader.log.propose(Change::Founded { name: cx.random(), nodes: cx.view.nodes.clone() });
             let config = &cx.shared.config;
             let trust = config.founds_trusting_disks.then_some(Step::TrustDisks(true));
-            let level = Some(config.levels.newest).filter(|&newest| newest > state.view.level.required);
+            let level = Some(cx.shared.founding_level).filter(|&level| level > state.view.level.required);
             let steps = Vec::from_iter(trust.into_iter().chain(level.map(Step::Require)));
             if !steps.is_empty() {
                 leader.log.propose(Change::Ordered(state.view.order(steps)));

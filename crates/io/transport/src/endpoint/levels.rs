@@ -1,6 +1,6 @@
 //! Keeping out the releases that the cluster's [level](holdfast_wire::levels) has left behind.
 
-use holdfast_wire::levels::{InForce, Levels};
+use holdfast_wire::levels::{InForce, Level, Levels};
 use holdfast_wire::{Peer, trial};
 
 use super::{Endpoint, Key};
@@ -12,6 +12,11 @@ impl Endpoint {
     /// learns the level before it hears any message.
     pub fn level(&self) -> InForce {
         self.hello.level
+    }
+
+    /// The newest level that this process and all the nodes that have greeted it speak.
+    pub fn common_level(&self) -> Level {
+        self.node_levels.values().copied().fold(self.hello.levels.newest, Level::min)
     }
 
     /// Closes the connections whose other ends do not speak the required level. The greeting refuses them from now on.
@@ -37,7 +42,10 @@ impl Endpoint {
     /// Only a node of this history is believed, since nothing takes a level back.
     pub(super) fn hear_levels(&mut self, key: Key, other: &Hello) {
         self.connections[key].levels = Some(other.levels);
-        if matches!(other.from, Peer::Node(_)) && other.history == self.hello.history {
+        if let Peer::Node(node) = other.from
+            && other.history == self.hello.history
+        {
+            self.node_levels.insert(node, other.levels.newest);
             self.hello.level = self.hello.level.join(other.level);
         }
     }
