@@ -7,7 +7,7 @@
 **Cause.** A key's date and the cutoff were two commands' readings of the wall clock.
 
 **Fix.** `add` and `remove` write the view's last order into the operator's file, and a key is dated by that. The cutoff lies just after the last order at which the node was still removed.
-The clock is left to sort the grants between two orders. That matters only if the node still runs with one of those, and so is taken back with it.
+The clock was left to sort the grants between two orders, until a cutoff came to [name the key that it spares](bug-removed-key-by-stale-file.md).
 
 **Cost.** A field in the operator's file, from level 2 on. A returning node's key must be granted from a copy that `add` has updated, as a new node's always had to be.
 

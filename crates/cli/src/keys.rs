@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::{KeySurvey, Surveyor};
 use holdfast_transport::{ClusterFile, Endpoint};
-use holdfast_wire::keys::{Cutoffs, Key, KeyId, grant_time};
+use holdfast_wire::keys::{Cutoff, Cutoffs, Key, KeyId};
 use holdfast_wire::{NodeId, Role};
 
 use crate::options::ClusterOption;
@@ -128,7 +128,7 @@ pub fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Resul
 /// A key with which such a node runs is spared. So are those from a file that knows of the order `ordered_at`.
 pub fn cut_off_former_keys(file: &ClusterFile, nodes: &[NodeId], ordered_at: u64) -> anyhow::Result<()> {
     let cutoff =
-        |&node: &NodeId| (node, Endpoint::grant_time_at(file, node).unwrap_or(grant_time(ordered_at, 0)));
+        |&node: &NodeId| (node, Cutoff { since: ordered_at, spared: Endpoint::granted_key_at(file, node) });
     let cutoffs = Cutoffs::from_iter(nodes.iter().map(cutoff));
     let mut surveyor = surveyor(file)?;
     // One node is enough, since it tells its peers at once.

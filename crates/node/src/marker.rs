@@ -7,7 +7,6 @@
 //!
 //! A start line may change, and lose sight of the marker. So there is a [`Fallback`] in a place that no line names.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use std::time::Instant;
 use std::{env, fs, io};
 
 use holdfast_wire::identity::Kinship;
-use holdfast_wire::keys::KeyId;
+use holdfast_wire::keys::Withdrawals;
 use holdfast_wire::note::Note;
 
 use crate::note::{Noted, read, write};
@@ -106,14 +105,23 @@ impl Markers {
         add_tenures(&mut self.shared, tenures, path);
     }
 
-    pub fn revoked(&self) -> BTreeSet<KeyId> {
-        self.kept.iter().flat_map(|it| it.kept.revoked.iter().copied()).collect()
+    /// All but the removed nodes, which go by the view: if every directory is put back, a later list would hide the next removal.
+    pub fn withdrawals(&self) -> Withdrawals {
+        let mut known = Withdrawals::default();
+        for Marker { kept, .. } in &self.kept {
+            known.revocations.ids.extend(&*kept.revoked);
+            known.raise(&kept.cutoffs);
+        }
+        known
     }
 
-    /// Adds these keys, for the next [`Markers::follow`] to write.
-    pub fn revoke(&mut self, ids: &BTreeSet<KeyId>) {
-        for Marker { kept, .. } in self.kept.iter_mut().filter(|it| !ids.is_subset(&it.kept.revoked)) {
-            Arc::make_mut(&mut kept.revoked).extend(ids);
+    /// Takes these, which include their own, for the next [`Markers::follow`] to write.
+    pub fn withdraw(&mut self, Withdrawals { revocations, cutoffs }: &Withdrawals) {
+        for Marker { kept, .. } in &mut self.kept {
+            if !revocations.ids.is_subset(&kept.revoked) {
+                Arc::make_mut(&mut kept.revoked).extend(&revocations.ids);
+            }
+            kept.cutoffs.clone_from(cutoffs);
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use holdfast_storage::DirHandle;
-use holdfast_wire::keys::KeyId;
+use holdfast_wire::keys::{Cutoffs, KeyId};
 use holdfast_wire::message;
 use holdfast_wire::note::Note;
 use rustix::fs::OFlags;
@@ -33,11 +33,14 @@ pub struct Noted {
     /// In a marker: the revoked keys. They are shared, so that a round need not compare them.
     #[serde(skip)]
     pub revoked: Arc<BTreeSet<KeyId>>,
+    /// In a marker: which keys count for the nodes that were added again.
+    #[serde(skip)]
+    pub cutoffs: Cutoffs,
 }
 
 impl Noted {
     fn stored(&self) -> impl Serialize {
-        (self, self.note.trust, &*self.revoked)
+        (self, self.note.trust, &*self.revoked, &self.cutoffs)
     }
 }
 
@@ -148,8 +151,9 @@ pub fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
 fn parse(bytes: &[u8]) -> Option<Noted> {
     // An older note lacks the last fields, which then read as zeros. A newer one's further fields are ignored.
     let padded = [checked_body(bytes)?, &[0; 64]].concat();
-    let (mut noted, trust, revoked): (Noted, _, _) = message::decode(&padded).ok()?.0;
+    let (mut noted, trust, revoked, cutoffs): (Noted, _, _, _) = message::decode(&padded).ok()?.0;
     noted.revoked = Arc::new(revoked);
+    noted.cutoffs = cutoffs;
     noted.note.trust = trust;
     Some(noted)
 }

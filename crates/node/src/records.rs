@@ -1,12 +1,11 @@
 //! Keeps the note and the markers in step with the node, and tells the node what they hold.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Instant;
 
 use holdfast_server::node::Node;
 use holdfast_wire::Now;
-use holdfast_wire::keys::KeyId;
+use holdfast_wire::keys::Withdrawals;
 use holdfast_wire::tenure::{ByGroup, Tenancy};
 
 use crate::marker::{Markers, Progress};
@@ -71,9 +70,9 @@ impl Records {
     }
 
     /// For the markers. The directory has a [file of its own](crate::revoked) for them.
-    pub fn note_revoked(&mut self, ids: &BTreeSet<KeyId>) {
+    pub fn note_revoked(&mut self, withdrawals: &Withdrawals) {
         if let Some(markers) = &mut self.markers {
-            markers.revoke(ids);
+            markers.withdraw(withdrawals);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The file `revoked` in a node's directory: the keys that it refuses.
 //!
-//! A node that has lost it learns the ids again from its markers, and the rest from the first peer that it links to.
+//! A node that has lost it learns them again from its markers, and which nodes are removed from the first peer that it links to.
 
 use std::io::{ErrorKind, Read};
 use std::path::Path;

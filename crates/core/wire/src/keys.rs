@@ -3,6 +3,7 @@
 //! [`Revocations`] are in no log. Any two copies merge into one, in any order, so each node keeps its own and tells it to every peer
 //! that it links to. A key can thus be revoked while the root is down, and a node with an old disk learns of it from its first peer.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
@@ -118,16 +119,35 @@ impl Revocations {
     }
 }
 
-/// When a key was granted: [`grant_time`]. It is 0 for a key from release 0.2.
-pub type GrantTime = u128;
+/// When a key was granted: the last [order](View::ordered_at) that the operator's file knew of. It is 0 for a key from release 0.2.
+pub type GrantTime = u64;
 
-/// The last [order](View::ordered_at) that the operator's file knew of. The operator's clock only sorts the grants between two orders.
-pub fn grant_time(ordered_at: u64, clock_ms: u64) -> GrantTime {
-    GrantTime::from(ordered_at) << u64::BITS | GrantTime::from(clock_ms)
+/// Which keys count for a node that was added again after its removal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutoff {
+    /// Those that were granted at this time or later.
+    pub since: GrantTime,
+    /// And the one with which it ran when it was added.
+    pub spared: Option<KeyId>,
 }
 
-/// For each node that was added again after its removal: its keys count only if they were granted at this time or later.
-pub type Cutoffs = BTreeMap<NodeId, GrantTime>;
+impl Cutoff {
+    fn bars(self, id: KeyId, granted_at: GrantTime) -> bool {
+        granted_at < self.since && self.spared != Some(id)
+    }
+
+    /// The later of the two. Of one time, what either bars: an `add` may have failed, and found another machine there the next time.
+    fn join(self, other: Cutoff) -> Cutoff {
+        match self.since.cmp(&other.since) {
+            Ordering::Less => other,
+            Ordering::Equal if self != other => Cutoff { spared: None, ..self },
+            _ => self,
+        }
+    }
+}
+
+/// Each node's last.
+pub type Cutoffs = BTreeMap<NodeId, Cutoff>;
 
 /// All that a process knows against keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -141,7 +161,7 @@ pub struct Withdrawals {
 impl Withdrawals {
     /// Why the key is refused, if it is.
     pub fn bar(&self, key: &Key, granted_at: GrantTime) -> Option<Bar> {
-        let is_cut_off = |node| self.cutoffs.get(&node).is_some_and(|&cutoff| granted_at < cutoff);
+        let is_cut_off = |node| self.cutoffs.get(&node).is_some_and(|it| it.bars(key.id, granted_at));
         self.revocations.bar(key).or(match key.role {
             Role::Node(node) if key.is_granted() && is_cut_off(node) => Some(Bar::Removed(node)),
             _ => None,
@@ -153,8 +173,8 @@ impl Withdrawals {
         let mut has_risen = false;
         for (&node, &cutoff) in cutoffs {
             let known = self.cutoffs.entry(node).or_default();
-            has_risen |= cutoff > *known;
-            *known = cutoff.max(*known);
+            let joined = known.join(cutoff);
+            has_risen |= std::mem::replace(known, joined) != joined;
         }
         has_risen
     }
@@ -209,6 +229,21 @@ mod tests {
             assert_eq!(merged, revocations(&[1, 2], &[], 20));
             assert!(!copies.iter().any(|copy| merged.merge(copy)));
         }
+    }
+
+    #[test]
+    fn only_the_last_add_spares_an_earlier_key_and_only_if_its_tries_agree() {
+        let counts = |cutoffs: &[(GrantTime, u64)]| {
+            let mut known = Withdrawals::default();
+            for &(since, spared) in cutoffs {
+                known.raise(&Cutoffs::from([(3, Cutoff { since, spared: Some(KeyId(spared)) })]));
+            }
+            let key = |id| Key { authority: KeyId(9), id: KeyId(id), role: Role::Node(3) };
+            [(1, 0), (2, 5), (3, 20)].map(|(id, granted_at)| known.bar(&key(id), granted_at).is_none())
+        };
+        assert_eq!(counts(&[(10, 1), (10, 1)]), [true, false, true]);
+        assert_eq!(counts(&[(10, 1), (20, 2), (10, 1)]), [false, true, true]);
+        assert_eq!(counts(&[(10, 1), (10, 2), (10, 1)]), [false, false, true]);
     }
 
     #[test]

@@ -3,10 +3,8 @@
 //! The operator's file holds the authority's secret, and its processes certify themselves in whatever role they need. A granted file
 //! holds a key of its own, with certificates for its roles only.
 
-use std::time::SystemTime;
-
 use holdfast_wire::Role;
-use holdfast_wire::keys::{GrantTime, Key, KeyId, grant_time};
+use holdfast_wire::keys::{GrantTime, Key, KeyId};
 
 use super::ClusterFile;
 use crate::certificates::{Grant, Secret, Signed, seal_id};
@@ -88,8 +86,7 @@ impl ClusterFile {
     fn grant_as(&self, id: KeyId, roles: &[Role]) -> Result<ClusterFile, KeyError> {
         assert!(!roles.is_empty(), "a key has a role");
         self.require_authority()?;
-        let clock_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let grant = self.certify(Secret::random(), Some((id, grant_time(self.ordered_at, clock_ms))), roles);
+        let grant = self.certify(Secret::random(), Some((id, self.ordered_at)), roles);
         Ok(ClusterFile {
             secret: None,
             former_secret: None,

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, Kinship, ProcessId};
-use holdfast_wire::keys::{GrantTime, Revocations};
+use holdfast_wire::keys::{KeyId, Revocations};
 use holdfast_wire::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
@@ -31,9 +31,9 @@ impl Endpoint {
         Endpoint::greet(cluster, node)?.err().filter(|why| *why != Refusal::Full)
     }
 
-    /// When the key was granted with which the node runs, be it a removed one. None if it has no such key, or does not answer.
-    pub fn grant_time_at(cluster: &ClusterFile, node: NodeId) -> Option<GrantTime> {
-        Endpoint::greet(cluster, node)?.ok()?.grant_time_of(Peer::Node(node))
+    /// The granted key with which the node runs, be it a removed one. None if it has no such key, or does not answer.
+    pub fn granted_key_at(cluster: &ClusterFile, node: NodeId) -> Option<KeyId> {
+        Endpoint::greet(cluster, node)?.ok()?.granted_key_of(Peer::Node(node))
     }
 
     /// An endpoint that is linked to the node. None if nothing answers at its address.

@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_wire::keys::{
-    self, Bar, Cutoffs, GrantTime, KeyId, KeyMessage, KeyReport, Revocations, Withdrawals,
-};
+use holdfast_wire::keys::{self, Bar, Cutoffs, KeyId, KeyMessage, KeyReport, Revocations, Withdrawals};
+use holdfast_wire::levels::Level;
 use holdfast_wire::{Message, Peer, Role};
 
 use super::{Endpoint, Event, Key};
@@ -88,9 +87,9 @@ impl Endpoint {
     }
 
     /// None unless the peer is linked, and has a granted key.
-    pub(super) fn grant_time_of(&self, peer: Peer) -> Option<GrantTime> {
-        let link = &self.connections[self.routes.get(&peer)?.link?];
-        link.proved_key().is_granted().then_some(link.granted_at)
+    pub(super) fn granted_key_of(&self, peer: Peer) -> Option<KeyId> {
+        let key = self.connections[self.routes.get(&peer)?.link?].proved_key();
+        key.is_granted().then_some(key.id)
     }
 
     fn enforce_withdrawals(&mut self) {
@@ -169,8 +168,8 @@ impl Endpoint {
             return;
         }
         let Withdrawals { mut revocations, cutoffs } = self.keyring.withdrawn.clone();
-        // Nobody has any below level 2. They come first, since the revocations may end a removal.
-        if !cutoffs.is_empty() {
+        // A marker may have some although the directories have gone back to level 1. They come first, since the revocations may end a removal.
+        if !cutoffs.is_empty() && self.level().required >= Level::SECOND {
             self.tell(peer, KeyMessage::Cutoffs(cutoffs));
         }
         if revocations != Revocations::default() {
