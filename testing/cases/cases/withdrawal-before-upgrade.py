@@ -33,6 +33,8 @@ def main(turn: int) -> None:
     cluster.kill(old, by=signal.SIGTERM)
     start(cluster, old)
     cluster.kill(dark)
+    # Meanwhile its last answer expires. Otherwise `old` would stand for election, and a disk that has forgotten that is waited for.
+    need(cluster.get([0]) is None, "the home serves with one node")
     start(cluster, behind)
     cluster.kill(old, by=signal.SIGTERM)
     if FAULT:
@@ -41,9 +43,5 @@ def main(turn: int) -> None:
     words = cluster.get([0])
     promise(words in ([2], None), f"2 was committed, and a program reads {words}")
     cluster.start(dark)
-    cluster.is_healthy(10)
-    # A disk that has forgotten that its node stood for election is waited for.
-    if within(60, lambda: (status := cluster.status())["healthy"] or (status["awaited"] == [old] and "doubted")) == "doubted":
-        cluster.command(f"give-up --id {old} --accept-loss")
     words = cluster.is_healthy(60) and cluster.get([0])
     promise(words == [2], f"2 was committed, and with every node back a program reads {words}")
