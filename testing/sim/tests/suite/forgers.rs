@@ -5,7 +5,8 @@ use std::time::Duration;
 use holdfast_client::Mode;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
-use holdfast_wire::copies::Voice;
+use holdfast_storage::MemoryDisk;
+use holdfast_wire::copies::{Voice, process_of};
 use holdfast_wire::message::{
     Address, Beat, Body, FeedCursor, HomeRequest, Label, MessageBatch, Offer, Period, Read, Readers,
     RootReply, RootRequest, Subscriber, Subscription, When,
@@ -14,6 +15,7 @@ use holdfast_wire::space::{Extent, Lines};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{GroupId, Message, Peer, Role, Time};
 
+use crate::absentees::put_disk;
 use crate::stage::*;
 
 /// Returns a writer, and a program with a read-only key.
@@ -159,6 +161,36 @@ fn no_beat_or_farewell_in_another_readers_name_ends_its_epoch() {
         }
         world.run_for(10 * SECOND);
         assert!(!world.view().unwrap().is_fenced(epoch), "{cells} cells");
+    }
+}
+
+#[test]
+fn only_its_own_secret_gives_a_readers_epoch_to_another_key() {
+    for cells in [0, 2] {
+        let (mut world, writer, forger) = stage_forger(cells);
+        let reader = world.attach_with_key(Role::ReadOnly);
+        world.perform(reader, async |program| load::join(&program).await);
+        let epoch = world.epoch_of(reader).unwrap();
+        let holder = |world: &World, epoch| process_of(world.view().unwrap().computes[&epoch].peer);
+        let show = |world: &mut World, from, epoch, secret| {
+            forge(world, from, &Message::ToRoot(RootRequest::Prove { epoch, secret }));
+            world.run_for(SECOND);
+            Peer::Compute(holder(world, epoch))
+        };
+        assert_eq!(show(&mut world, forger, epoch, 8), reader, "another key cannot set it");
+        assert_eq!(show(&mut world, reader, epoch, 7), reader);
+        assert_eq!(show(&mut world, reader, epoch, 8), reader);
+        assert_eq!(show(&mut world, forger, epoch, 8), reader, "the first one stands");
+        let writers = world.epoch_of(writer).unwrap();
+        assert_eq!([writer, forger].map(|from| show(&mut world, from, writers, 7)), [writer; 2]);
+
+        // The root's next leader has only its log or a copy to go by.
+        for node in world.nodes() {
+            put_disk(&mut world, node, MemoryDisk::new(node.into()));
+            world.start(node);
+            await_whole(&mut world);
+        }
+        assert_eq!(show(&mut world, forger, epoch, 7), forger, "{cells} cells");
     }
 }
 

@@ -168,10 +168,10 @@ fn a_read_only_program_goes_on_when_its_key_is_changed() {
     let first = epochs();
     granted.grant("read-only", "viewer");
     granted.run(&format!("revoke {id}"));
-    eventually("it has joined under its new key", || {
-        look(&viewer).unwrap();
-        epochs().iter().any(|it| !first.contains(it))
-    });
+    look(&viewer).unwrap();
+    assert_eq!(epochs(), first);
+    drop(viewer);
+    eventually("it has left", || epochs().is_empty());
 }
 
 #[test]

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use holdfast_overlay::Uplink;
 use holdfast_wire::copies::Voice;
-use holdfast_wire::ids::{Epoch, GroupId, NodeId};
-use holdfast_wire::levels::LEVELS;
+use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
+use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
 use holdfast_wire::time::{Now, Uptime};
 use holdfast_wire::view::View;
@@ -37,6 +37,8 @@ const LEADER_SILENCE: Duration = Duration::from_millis(250);
 const BEATS_PER_SEARCH: usize = 32;
 /// Unless that takes more than this. A thousand programs may be searching, only because their handshakes are slow.
 const MOST_DIALS_PER_BEAT: usize = 2;
+/// While a reader's beats go unanswered, it shows its secret with one in so many.
+const BEATS_PER_PROOF: u64 = 3;
 
 pub struct Membership {
     name: String,
@@ -72,6 +74,12 @@ pub struct Membership {
     has_resigned: bool,
     /// How many nodes it has asked in its search.
     searched: usize,
+    /// By this the root knows a reader whose key has changed. It is drawn when first needed.
+    secret: Option<u64>,
+    /// The last epoch whose secret the root has.
+    proved: Epoch,
+    /// When a beat was last answered.
+    beaten_at: Now,
     shared: Arc<Shared>,
 }
 
@@ -111,6 +119,9 @@ impl Membership {
             clocks: BTreeMap::new(),
             has_resigned: false,
             searched: 0,
+            secret: None,
+            proved: 0,
+            beaten_at: now,
             shared,
         }
     }
@@ -331,7 +342,24 @@ impl Membership {
         };
         self.search_for_cluster(&request, clock, router);
         self.tell_root(request, clock, router);
+        self.prove(clock, router);
         true
+    }
+
+    /// A reader's beats are dropped under any key but the one that the root knows it by.
+    fn prove(&mut self, clock: &Clock, router: &mut Router) {
+        let is_checked =
+            !Peer::Compute(self.voice.name).is_trusted() && router.view().level.written >= Level::SECOND;
+        let is_unheard =
+            clock.since(self.beaten_at) > LEADER_SILENCE && self.voice.until.is_multiple_of(BEATS_PER_PROOF);
+        if let Some(epoch) = self.epoch.filter(|&epoch| is_checked && (epoch > self.proved || is_unheard)) {
+            let secret = *self.secret.get_or_insert(router.outbox.random);
+            self.tell_root(RootRequest::Prove { epoch, secret }, clock, router);
+        }
+    }
+
+    pub fn handle_proved(&mut self, epoch: Epoch) {
+        self.proved = self.proved.max(epoch);
     }
 
     /// The newest nodes first, since they are the likeliest to be left.
@@ -380,6 +408,7 @@ impl Membership {
     /// The root has answered a beat, and its view has been taken in.
     pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
         self.shared.note_root_heard(clock.now());
+        self.beaten_at = clock.now();
         if !std::mem::replace(&mut self.knows_time, true) {
             clock.sweep_now();
         }

@@ -102,6 +102,9 @@ impl Leader {
                 self.members.handle_leave(peer, epoch, state, cx);
                 None
             }
+            (Peer::Compute(peer), RootRequest::Prove { epoch, secret }) => {
+                self.members.handle_proof(peer, epoch, secret, &mut self.log, state)
+            }
             (_, RootRequest::MoveSlot { slot, to }) if !state.view.moves.contains_key(&slot) => {
                 self.log.propose(Change::MoveBegan { slot, to });
                 None

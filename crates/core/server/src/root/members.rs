@@ -12,7 +12,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, process_of};
 use holdfast_wire::ids::{Epoch, Peer};
 use holdfast_wire::levels::Level;
-use holdfast_wire::message::{Beat, Message, Readers};
+use holdfast_wire::message::{Beat, Message, Readers, RootReply};
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::view::{Change, ComputeView};
@@ -42,6 +42,8 @@ struct Member {
     newest_level: Option<Level>,
     /// Of its last beat.
     voice: Option<Voice>,
+    /// This leader has logged its secret.
+    has_told_secret: bool,
 }
 
 #[derive(Debug)]
@@ -101,6 +103,32 @@ impl Members {
         if state.view.computes.get(&epoch).is_some_and(|compute| who(compute.peer) == who(peer)) {
             self.leavers.add(epoch, cx.clock.now + cx.shared.config.fence_notice);
         }
+    }
+
+    /// A reader's key may be changed under it. Nothing but its secret then tells it from another key's holder.
+    pub fn handle_proof(
+        &mut self,
+        peer: u64,
+        epoch: Epoch,
+        secret: u64,
+        log: &mut Proposals,
+        state: &State,
+    ) -> Option<RootReply> {
+        let holder = state.view.computes.get(&epoch)?.peer;
+        let are_readers = [holder, peer].iter().all(|&name| !Peer::Compute(name).is_trusted());
+        if are_readers && state.view.level.written >= Level::SECOND {
+            match (state.secrets.get(&epoch), process_of(peer) == process_of(holder)) {
+                (None, true) => {
+                    if !std::mem::replace(&mut self.members.entry(epoch).or_default().has_told_secret, true) {
+                        log.push(&Command::Secret(epoch, secret));
+                    }
+                    return None;
+                }
+                (Some(&known), false) if known == secret => log.propose(Change::Rekeyed { epoch, peer }),
+                _ => {}
+            }
+        }
+        Some(RootReply::Proved(epoch))
     }
 
     /// Once the cluster is closed, its writers are fenced as if they had left.

@@ -20,6 +20,8 @@ mod replays;
 mod silences;
 mod supervisor;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use holdfast_replication::Leadership;
 use holdfast_wire::ceiling::Ceiling;
@@ -52,6 +54,8 @@ enum Command {
     Restated {
         after: u64,
     },
+    /// From level 2: a read-only epoch's secret.
+    Secret(Epoch, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +64,9 @@ struct State {
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
     silences: silences::Steps,
+    /// Those of live epochs. They are stored behind the rest, if there are any, and so never at level 1.
+    #[serde(skip)]
+    secrets: BTreeMap<Epoch, u64>,
     #[serde(skip)]
     recent: RecentChanges,
 }
@@ -71,12 +78,20 @@ impl State {
                 let losses = self.view.forcing.losses;
                 self.view.apply(change);
                 self.recent.note(change);
+                if let Change::Fenced(_) = change {
+                    self.secrets.retain(|epoch, _| self.view.computes.contains_key(epoch));
+                }
                 if self.view.forcing.losses > losses {
                     self.ceiling.raise(Time::of_stamp(self.ceiling_count() + LEAP_OF_A_LOSS));
                 }
             }
             Command::Ceiling(ceiling) => self.ceiling.raise(Time::of_stamp(*ceiling)),
             Command::Silences(silences) => self.silences.clone_from(silences),
+            &Command::Secret(epoch, secret) => {
+                if self.view.computes.contains_key(&epoch) {
+                    self.secrets.entry(epoch).or_insert(secret);
+                }
+            }
             Command::Forced { history, salvaged } => {
                 self.view.take_in(salvaged);
                 self.view.history.clone_from(history);
@@ -89,6 +104,7 @@ impl State {
                 self.view.map_version = leap(self.view.map_version);
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
+                self.secrets.clear();
                 self.view.begin_census();
                 // A node that was away may have noted a step that this branch has given up.
                 self.view.set_restoring(self.view.restoring);
@@ -130,6 +146,7 @@ impl Root {
             view: View::initial(layout),
             ceiling: Ceiling::default(),
             silences: silences::Steps::new(),
+            secrets: BTreeMap::new(),
             recent: RecentChanges::default(),
         };
         Root { state, leader: None, absences: Absences::default() }
@@ -184,7 +201,7 @@ impl Root {
                     Command::Change(_) => version += 1,
                     Command::Forced { .. } => return u64::MAX,
                     Command::Restated { after } => version = version.max(after) + 1,
-                    Command::Ceiling(_) | Command::Silences(_) => {}
+                    Command::Ceiling(_) | Command::Silences(_) | Command::Secret(..) => {}
                 }
             }
         }
@@ -259,11 +276,18 @@ impl Root {
     pub fn save(&self) -> Bytes {
         let mut chunk = Vec::new();
         encode(&self.state, &mut chunk);
+        if !self.state.secrets.is_empty() {
+            encode(&self.state.secrets, &mut chunk);
+        }
         chunk.into()
     }
 
     pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
-        self.state = decode(chunk)?.0;
+        let (mut state, rest): (State, _) = decode(chunk)?;
+        if !rest.is_empty() {
+            state.secrets = decode(rest)?.0;
+        }
+        self.state = state;
         Ok(())
     }
 }

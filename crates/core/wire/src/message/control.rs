@@ -74,6 +74,14 @@ pub enum RootRequest {
         /// How much it has replayed since it started.
         bytes: u64,
     },
+    /// From level 2, by a program with a read-only key, whose beats count only under that key. The root logs the first secret that
+    /// comes under it, and gives the epoch to any other key that shows the same. Answered by `Proved`.
+    Prove {
+        /// The sender's.
+        epoch: Epoch,
+        /// Drawn at random by the sender.
+        secret: u64,
+    },
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].
@@ -115,6 +123,8 @@ pub enum RootReply {
     CellPulse(Box<Pulse>),
     /// The sender's own copy of the view, which names a history or nodes that the asker's does not.
     Hearsay(Box<View>),
+    /// The root has nothing more to log of this epoch's secret.
+    Proved(Epoch),
 }
 
 /// The term that a replica of the root is in, and the entry that admits it. A twin may still report a term that is over.

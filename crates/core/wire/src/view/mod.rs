@@ -256,6 +256,13 @@ pub enum Change {
     },
     /// Every node has noted that this level is [required](InForce::required), so it is written from now on.
     Raised(Level),
+    /// From level 2: the holder of a read-only epoch has [proved](crate::message::RootRequest::Prove) itself under another key.
+    Rekeyed {
+        /// Nothing changes if it has ended.
+        epoch: Epoch,
+        /// The name of a link with that key.
+        peer: u64,
+    },
 }
 
 /// Brings a copy of the view up to date.
@@ -493,6 +500,9 @@ impl View {
                 }
             }
             &Change::Raised(level) => self.raise(level),
+            &Change::Rekeyed { epoch, peer } => {
+                self.computes.entry(epoch).and_modify(|compute| compute.peer = peer);
+            }
             Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {
