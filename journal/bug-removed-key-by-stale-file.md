@@ -1,6 +1,6 @@
 # removed-key-by-stale-file: a removed machine's key counted again, by two more ways
 
-**Found by** a model reading the fixes of [removed-key-by-clock](bug-removed-key-by-clock.md) and [withdrawn-keys-return](bug-withdrawn-keys-return.md), as leads. Another staged them on real processes.
+**Found by** a model reading the fixes of [removed-key-by-clock](bug-removed-key-by-clock.md) and [withdrawn-keys-return](bug-withdrawn-keys-return.md), as leads. Another staged them on real processes, and a model testing the operator's tools found the first as `stale-file-lowers-cutoff`.
 
 **How it showed.** A node was removed, and another machine was added at its address. The old key read the data again in two cases.
 

@@ -7,7 +7,7 @@ A first staging stopped all nodes at once, and showed nothing: the root then wai
 
 **Cause.** A node recorded only changes of the setting. A note of 0.2.0 has none, which reads as "off", so the upgraded node saw no change.
 
-**First fix.** The first sight of the setting was recorded too. A model that read it saw a second form, and another staged that: a cluster ran this release, went back to 0.2.0, and had the setting switched on and off there. The markers still said "off", as of before the promise, so the next upgrade saw no change and the write was lost again.
+**First fix.** The first sight of the setting was recorded too. A model that read it saw a second form, and a model that checks the promises staged that as `trust-across-going-back`: a cluster ran this release, went back to 0.2.0, and had the setting switched on and off there. The markers still said "off", as of before the promise, so the next upgrade saw no change and the write was lost again.
 
 **Fix.** A node dates the setting anew at each start and each order, since it cannot know what it has missed. That also covers a node whose replica logged the promise while it heard nothing from the root.
 The directory's note is written for a change alone. A restart waits for the note, and would otherwise never end on a full disk.

@@ -8,7 +8,7 @@ TRIES = 2
 
 def main(turn: int) -> None:
     cluster = Cluster(4, homes=3)
-    shell(f"rm c.toml && '{HOLDFAST}' init --nodes {','.join(cluster.addresses)} --homes 3 --cells {2 * turn} --out c.toml")
+    shell(f"rm c.toml && '{HOLDFAST}' init --nodes {','.join(cluster.addresses)} --homes 3 --space 1GiB --cells {2 * turn} --out c.toml")
     key = grant(cluster.found())
     viewer = Viewer(cluster)
     for _ in range(2):
