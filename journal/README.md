@@ -186,19 +186,19 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [new-key-fences-reader](bug-new-key-fences-reader.md),
-[node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
-[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md),
-[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
-[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
-[plain-section-aborts](bug-plain-section-aborts.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
+[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
+[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
+[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
+[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
+[polled-typing-is-missed](bug-polled-typing-is-missed.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
 [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
 [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
 [repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
 [second-restore-is-lost](bug-second-restore-is-lost.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
 [slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
 [stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
-[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
+[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md),
 [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
 [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
 [undeclared-state](bug-undeclared-state.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md),
@@ -224,10 +224,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [check-misses-edge](bug-check-misses-edge.md), [clang-reads-ahead](bug-clang-reads-ahead.md), [clone-leaves-its-original](bug-clone-leaves-its-original.md),
 [closed-link-passes-for-death](bug-closed-link-passes-for-death.md), [cluster-file-race](bug-cluster-file-race.md), [commit-after-last-backup](bug-commit-after-last-backup.md),
 [commit-in-run](bug-commit-in-run.md), [copies-run-at-once](bug-copies-run-at-once.md), [copies-share-hedge](bug-copies-share-hedge.md),
-[copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-reuses-nonces](bug-copy-reuses-nonces.md),
-[cost-of-empty-space](bug-cost-of-empty-space.md), [crash-kills-executors](bug-crash-kills-executors.md), [crossed-turns](bug-crossed-turns.md),
-[cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md), [cut-off-without-view](bug-cut-off-without-view.md),
-[cut-start-leaves-disks](bug-cut-start-leaves-disks.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md),
+[copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-of-renamed-folder](bug-copy-of-renamed-folder.md),
+[copy-reuses-nonces](bug-copy-reuses-nonces.md), [cost-of-empty-space](bug-cost-of-empty-space.md), [crash-kills-executors](bug-crash-kills-executors.md),
+[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
+[cut-off-without-view](bug-cut-off-without-view.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md),
 [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md),
 [declared-anonymous-no-build](bug-declared-anonymous-no-build.md), [demotion-ends-dispute](bug-demotion-ends-dispute.md), [depends-on-skips-fields](bug-depends-on-skips-fields.md),
 [derived-unseen](bug-derived-unseen.md), [detach-leaves-executor](bug-detach-leaves-executor.md), [discarded-serve](bug-discarded-serve.md),
@@ -245,16 +245,18 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
 [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
 [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
-[force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md),
-[force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),
-[forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md),
-[forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md),
-[former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md),
-[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
-[full-disks-end-reads](bug-full-disks-end-reads.md), [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
+[flexible-array-of-ptrs-misread](bug-flexible-array-of-ptrs-misread.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md),
+[force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
+[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
+[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
+[former-three](bug-former-three.md), [founded-beside-older-node](bug-founded-beside-older-node.md), [freed-by-calls](bug-freed-by-calls.md),
+[freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
+[full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
-[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [gone-from-the-line](bug-gone-from-the-line.md),
-[half-blind-write](bug-half-blind-write.md), [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md),
+[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-unrotates](bug-go-back-unrotates.md),
+[gone-from-the-line](bug-gone-from-the-line.md), [greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), [half-blind-write](bug-half-blind-write.md),
+[half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md), [heap-using-not-found](bug-heap-using-not-found.md),
 [hedged-copies](bug-hedged-copies.md), [homes-never-age](bug-homes-never-age.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
 [hung-home-blocks-start](bug-hung-home-blocks-start.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md),
 [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md), [idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md),
@@ -267,18 +269,19 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [library-replaced-before-define](bug-library-replaced-before-define.md),
 [library-waits-for-itself](bug-library-waits-for-itself.md), [listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md),
 [live-copy-put-back](bug-live-copy-put-back.md), [load-doubles-timeout](bug-load-doubles-timeout.md), [load-keeps-scratch](bug-load-keeps-scratch.md),
-[loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md),
-[lone-node-not-restarted](bug-lone-node-not-restarted.md), [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md),
-[loose-entries-term-reused](bug-loose-entries-term-reused.md), [lost-after-put-back](bug-lost-after-put-back.md),
-[lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md), [lost-home-allocs](bug-lost-home-allocs.md),
-[lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md),
+[load-writes-destroyed-array](bug-load-writes-destroyed-array.md), [loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md),
+[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md),
+[long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
+[lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
+[lost-home-allocs](bug-lost-home-allocs.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md),
 [lost-vote-undoes-intact-home](bug-lost-vote-undoes-intact-home.md), [many-frees](bug-many-frees.md), [many-programs-at-thread-limit](bug-many-programs-at-thread-limit.md),
 [many-replicas-no-catalogue](bug-many-replicas-no-catalogue.md), [map-keeps-its-tables](bug-map-keeps-its-tables.md), [marker-by-another-path](bug-marker-by-another-path.md),
 [marker-stalls-all](bug-marker-stalls-all.md), [merged-stores-hide-pointer](bug-merged-stores-hide-pointer.md), [metric-space](bug-metric-space.md),
 [mirror-count-per-library](bug-mirror-count-per-library.md), [mirror-counts-as-memory](bug-mirror-counts-as-memory.md), [mirrors-use-up-mappings](bug-mirrors-use-up-mappings.md),
 [most-disks-put-back](bug-most-disks-put-back.md), [mount-not-followed](bug-mount-not-followed.md), [move-restarts-with-each-leader](bug-move-restarts-with-each-leader.md),
-[narrow-link-in-cells](bug-narrow-link-in-cells.md), [narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md),
-[nested-snapshot](bug-nested-snapshot.md), [new-dir-not-flushed](bug-new-dir-not-flushed.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
+[moved-fiber-uses-old-thread](bug-moved-fiber-uses-old-thread.md), [moves-that-still-vanish](bug-moves-that-still-vanish.md), [narrow-link-in-cells](bug-narrow-link-in-cells.md),
+[narrow-reader](bug-narrow-reader.md), [narrow-restore-deposes](bug-narrow-restore-deposes.md), [nested-snapshot](bug-nested-snapshot.md),
+[new-dir-not-flushed](bug-new-dir-not-flushed.md), [new-key-fences-reader](bug-new-key-fences-reader.md), [no-room-stays-behind](bug-no-room-stays-behind.md),
 [no-space-waits-for-live-load](bug-no-space-waits-for-live-load.md), [null-root-keeps-room](bug-null-root-keeps-room.md), [null-root-tag](bug-null-root-tag.md),
 [old-and-empty](bug-old-and-empty.md), [old-collections-refused](bug-old-collections-refused.md), [one-key-no-roles](bug-one-key-no-roles.md),
 [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
@@ -298,24 +301,26 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [reader-speaks-for-another](bug-reader-speaks-for-another.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
 [rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
 [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
-[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
-[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md), [renamed-during-start](bug-renamed-during-start.md),
-[repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md),
-[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
-[reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
-[restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
-[restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
-[results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
-[salloc-drops-terminal](bug-salloc-drops-terminal.md), [salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
-[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
-[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
-[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
-[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md),
-[shared-cursor](bug-shared-cursor.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md), [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md),
-[short-timeout-unavailable](bug-short-timeout-unavailable.md), [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md),
-[show-misses-keys](bug-show-misses-keys.md), [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md),
-[sleeper-vouches](bug-sleeper-vouches.md), [slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md),
-[slow-crash-loop](bug-slow-crash-loop.md), [slow-elections](bug-slow-elections.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-procedure](bug-slow-procedure.md),
+[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md), [removed-key-by-stale-file](bug-removed-key-by-stale-file.md),
+[removed-node-old-disk](bug-removed-node-old-disk.md), [removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md),
+[renamed-during-start](bug-renamed-during-start.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md),
+[repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md),
+[replay-peak](bug-replay-peak.md), [reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
+[restart-beside-full-disk](bug-restart-beside-full-disk.md), [restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md),
+[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md),
+[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md),
+[rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md), [salloc-drops-terminal](bug-salloc-drops-terminal.md),
+[salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
+[salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
+[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
+[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
+[set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md), [shared-cursor](bug-shared-cursor.md),
+[shared-stack-fibers-mix](bug-shared-stack-fibers-mix.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md),
+[short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [short-timeout-unavailable](bug-short-timeout-unavailable.md),
+[short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
+[show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
+[slot-locked-in-doubt](bug-slot-locked-in-doubt.md), [slot-move-drops-right-copies](bug-slot-move-drops-right-copies.md), [slow-crash-loop](bug-slow-crash-loop.md),
+[slow-elections](bug-slow-elections.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-procedure](bug-slow-procedure.md),
 [slurm-restart-drops-copy](bug-slurm-restart-drops-copy.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
 [small-load-needs-all-homes](bug-small-load-needs-all-homes.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md),
 [stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
@@ -325,9 +330,10 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
 [started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
-[tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md), [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md),
-[test-became-its-own-executor](bug-test-became-its-own-executor.md), [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md),
-[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md),
+[swept-source-seems-to-outlive](bug-swept-source-seems-to-outlive.md), [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md),
+[terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
+[thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
+[trap-types-enter](bug-trap-types-enter.md), [trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md),
 [twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md),
 [two-blank-ends-advice](bug-two-blank-ends-advice.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md),
 [two-old-disks](bug-two-old-disks.md), [two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md),
