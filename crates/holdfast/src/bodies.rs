@@ -5,6 +5,7 @@
 //! zero, the stack decides: the code is inside a body if [`as_body`] is among its callers. Where those cannot be listed, a mark in its frame
 //! shows it.
 
+use std::backtrace::Backtrace;
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::future::poll_fn;
@@ -70,6 +71,27 @@ pub fn is_in_body() -> bool {
     begun() > 0 && search_stack()
 }
 
+/// Whether the innermost body only waits for rayon, which has this thread run one of the pool's jobs meanwhile. Another thread might
+/// as well have run that, so it is no part of the body. Only the callers' names show it, so in a stripped program this is false.
+#[cold]
+pub(crate) fn is_in_pools_job() -> bool {
+    shows_pools_job(&Backtrace::force_capture().to_string())
+}
+
+/// With line tables alone a function's name has no path, and the next line, which has its file, tells its crate.
+fn shows_pools_job(callers: &str) -> bool {
+    let lines = Vec::from_iter(callers.lines().map(str::trim));
+    let is_named = |line: &str, name| line.rsplit([':', ' ']).next() == Some(name);
+    let is_wait = |pair: &[&str]| {
+        let is_rayons =
+            pair[0].contains("rayon_core::") || pair[1].starts_with("at ") && pair[1].contains("rayon-core");
+        is_rayons
+            && ["wait_until_cold", "yield_now", "yield_local"].into_iter().any(|it| is_named(pair[0], it))
+    };
+    let body = lines.iter().position(|line| is_named(line, "as_body"));
+    body.is_some_and(|body| lines[..=body].windows(2).any(is_wait))
+}
+
 unsafe extern "C" {
     fn _Unwind_Backtrace(
         visit: extern "C" fn(*mut c_void, &mut Search) -> c_int,
@@ -121,4 +143,25 @@ fn may_hold_mark(frames: Range<usize>) -> bool {
         let addresses = (start..start + len).step_by(size_of::<usize>());
         !is_read || addresses.zip(words).any(|(address, word)| word == mark_at(address))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rayons_waits_are_found_with_and_without_debug_information() {
+        let wait = "  3: rayon_core::registry::WorkerThread::wait_until_cold\n";
+        let bare_wait = "  3: yield_now\n      at /crates/rayon-core-1.13.0/src/registry.rs:847:22\n";
+        let others =
+            "  3: yield_now\n      at ./src/main.rs:8:2\n  4: rayon_core::join::join<rates::yield_now>\n";
+        for body in ["  5: holdfast::bodies::as_body\n", "  5: as_body\n      at ./src/bodies.rs:45:5\n"] {
+            for wait in [wait, bare_wait] {
+                assert!(shows_pools_job(&[wait, body].concat()));
+                assert!(!shows_pools_job(&[body, wait, body].concat()), "a job's own body encloses it");
+                assert!(!shows_pools_job(wait));
+            }
+            assert!(!shows_pools_job(&[others, body].concat()));
+        }
+    }
 }

@@ -32,7 +32,7 @@ use holdfast_wire::{Epoch, GroupId, Layout, NodeId};
 
 pub use self::async_section::AsyncSection;
 pub(crate) use self::async_section::OneCall;
-use self::calls::{Calls, refuse_in_procedure};
+use self::calls::{Calls, refuse_in_body_itself, refuse_in_procedure};
 pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input, refuse_in_body};
 pub use self::heap::{Allocation, Foresight};
 use self::load::sweeper::Sweeper;
@@ -308,7 +308,7 @@ impl Space {
     /// current; otherwise the body runs again. The timeout bounds each step, not the whole. A body that commits, retries or
     /// finishes its section fails the try as [`Error::Invalid`].
     pub fn run<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
-        refuse_in_body()?;
+        refuse_in_body_itself()?;
         self.begin()?.run(body)
     }
 
@@ -325,7 +325,7 @@ impl Space {
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
-        refuse_in_body()?;
+        refuse_in_body_itself()?;
         self.begin_async().run(body).await
     }
 

@@ -49,3 +49,22 @@ fn a_body_that_waits_or_has_panicked_encloses_nothing() {
     space.run(|section| section.add(at(0), 1)).unwrap();
     assert_eq!(current(&space, at(0)), 2);
 }
+
+/// With one thread, a body that waits for the pool always takes the job that is queued.
+#[test]
+fn a_job_that_rayon_runs_while_a_body_waits_is_no_part_of_that_body() {
+    let (_cluster, space) = start();
+    let deposit = || space.run(|section| section.add(at(0), 10));
+    let is_refused = || matches!(deposit(), Err(Error::Invalid(_)));
+    let job = || {
+        let body = |section: &mut Section| {
+            rayon::scope_fifo(|scope| scope.spawn_broadcast(|_, _| ()));
+            assert_eq!(rayon::join(is_refused, is_refused), (true, true), "these are the body's own");
+            section.add(at(0), 1)
+        };
+        space.run(body).unwrap();
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.scope(|scope| (0..3).for_each(|_| scope.spawn(|_| job())));
+    assert_eq!(current(&space, at(0)), 3);
+}

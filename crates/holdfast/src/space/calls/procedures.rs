@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::float_mode::FloatMode;
 use super::surroundings::{self, Surroundings};
-use crate::bodies::{is_in_body, run_as_body};
+use crate::bodies::{is_in_body, is_in_pools_job, run_as_body};
 use crate::build_id::{identify, identify_alone};
 use crate::{Error, Result, Section};
 
@@ -90,6 +90,12 @@ pub fn refuse_in_body() -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Likewise for Rust's interface, where a job of rayon's can be told from the body that it interrupts.
+pub(crate) fn refuse_in_body_itself() -> Result<()> {
+    refuse_in_procedure("begin a section")?;
+    if is_in_body() && !is_in_pools_job() { refuse_in_body() } else { Ok(()) }
 }
 
 /// [`Error::Unknown`] would tell the caller that the call may have happened.

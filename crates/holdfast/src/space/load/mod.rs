@@ -30,7 +30,7 @@ use self::record::{Rank, Record, Rival};
 use self::room::Shortage;
 pub(super) use self::room::Shortages;
 use super::beside::Sections;
-use super::refuse_in_body;
+use super::refuse_in_body_itself;
 use crate::chance::unshared;
 use crate::heap::allocator::rounded;
 use crate::heap::memory::Bytes;
@@ -91,7 +91,7 @@ impl Space {
     /// Publish them by setting a root, or by storing a pointer in an older block. Others see all of the load or none. If it fails,
     /// or its process dies, its memory is freed.
     pub fn load<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
-        refuse_in_body()?;
+        refuse_in_body_itself()?;
         self.begin_load()?.run(body)
     }
 
@@ -100,7 +100,7 @@ impl Space {
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
-        refuse_in_body()?;
+        refuse_in_body_itself()?;
         self.begin_load_async().run(body).await
     }
 
