@@ -21,11 +21,13 @@ pub(crate) struct Sections {
     /// Of the section that waits for them. None if the program has not caused them.
     waiter: Option<Age>,
     deadline: Option<Deadline>,
+    /// In place of the space's.
+    timeout: Option<Duration>,
 }
 
 impl Sections {
     pub fn in_background(space: Space) -> Sections {
-        Sections { lane: space.0.first_lane.clone(), space, waiter: None, deadline: None }
+        Sections { lane: space.0.first_lane.clone(), space, waiter: None, deadline: None, timeout: None }
     }
 
     /// Sections that have only so long together. One that loses after that is not retried.
@@ -35,6 +37,11 @@ impl Sections {
         Sections { deadline: Some(Deadline { at, least_wait }), ..self.clone() }
     }
 
+    /// Sections that have this long for each wait.
+    pub fn with_timeout(&self, timeout: Duration) -> Sections {
+        Sections { timeout: Some(timeout), ..self.clone() }
+    }
+
     pub fn begin(&self) -> AsyncSection {
         self.begin_in(Mode::Writing)
     }
@@ -42,6 +49,7 @@ impl Sections {
     pub fn begin_in(&self, mode: Mode) -> AsyncSection {
         let mut port = LanePort::new(&self.lane);
         port.deadline = self.deadline;
+        port.own_timeout = self.timeout;
         let mut section = AsyncSection::new(self.space.clone(), port, mode);
         section.is_librarys = true;
         match self.waiter {
@@ -55,6 +63,12 @@ impl Sections {
 impl AsyncSection {
     pub(crate) fn others(&self) -> Sections {
         let lane = self.space().0.lane_of(self.attempt.port().shared());
-        Sections { space: self.space().clone(), lane, waiter: Some(self.attempt.age()), deadline: None }
+        Sections {
+            space: self.space().clone(),
+            lane,
+            waiter: Some(self.attempt.age()),
+            deadline: None,
+            timeout: None,
+        }
     }
 }

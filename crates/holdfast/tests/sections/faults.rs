@@ -169,14 +169,20 @@ fn a_small_load_goes_round_a_lost_home() {
 fn a_loads_first_allocation_has_one_timeout() {
     let cluster = Cluster::start_with(1, 2, |layout| layout.timing.fence_ms = 60_000);
     let space = attach(&cluster);
-    let mut load = space.begin_load().unwrap();
+    let [mut load, mut hurried, mut retried] = [(); 3].map(|()| space.begin_load().unwrap());
+    space.set_timeout(Duration::from_secs(60));
+    retried.alloc(64, Addr::NULL).unwrap();
     cluster.pause(0);
-    let began = Instant::now();
-    assert!(matches!(load.alloc(64, Addr::NULL), Err(Error::Unavailable(_))));
-    assert!(began.elapsed() < 2 * space.timeout());
-    holdfast_known::known_race("load-step-passes-timeout", "past its timeout", || {
-        assert!(began.elapsed() < space.timeout() + Duration::from_millis(500), "it waited past its timeout")
-    });
+    let fails_after = |seconds, step: &mut dyn FnMut() -> Result<()>| {
+        space.set_timeout(Duration::from_secs(seconds));
+        let began = Instant::now();
+        assert!(matches!(step(), Err(Error::Unavailable(_))));
+        assert!(began.elapsed() < space.timeout() + Duration::from_millis(500), "it waited past its timeout");
+        assert!(began.elapsed() > space.timeout() - Duration::from_millis(100), "it gave up early");
+    };
+    fails_after(3, &mut || load.alloc(64, Addr::NULL).map(drop));
+    fails_after(1, &mut || hurried.alloc(64, Addr::NULL).map(drop));
+    fails_after(3, &mut || retried.retry());
 }
 
 /// That home is the one which knows whether the array was destroyed.

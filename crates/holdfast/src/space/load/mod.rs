@@ -228,17 +228,22 @@ impl AsyncSection {
         self.attempt.catch_up().await.map_err(|failure| self.explain(failure))
     }
 
-    /// Another's remains may lie at a home that is down, and that this load does not need.
-    async fn sweep_briefly(&mut self) {
-        let others = self.others().within(Duration::ZERO);
-        let _ = sweeper::sweep(&others).await;
+    /// Another's remains may lie at a home that is down, and that this load does not need. Returns what is left of the timeout.
+    async fn sweep_briefly(&mut self) -> Duration {
+        let timeout = self.space().timeout();
+        let wait = self.space().0.layout.timing.timers().outage.min(timeout / 2);
+        let others = self.others().with_timeout(wait).within(Duration::ZERO);
+        match sweeper::sweep(&others).await {
+            Err(Error::Unavailable(_) | Error::Unknown) => timeout - wait,
+            _ => timeout,
+        }
     }
 
     async fn record(&mut self, others: &Sections) -> Result<Record> {
         if let Some(record) = self.loading().record {
             return Ok(record);
         }
-        self.sweep_briefly().await;
+        let time_left = self.sweep_briefly().await;
         let (id, born, epoch) = (unshared(), self.attempt.age().born, self.attempt.epoch());
         let thread = self.attempt.port().thread();
         let load = self.loading();
@@ -247,7 +252,7 @@ impl AsyncSection {
         }
         others.space.0.sweeper.hold(id, load.is_blocking.then_some(thread));
         load.ticket = Some(Ticket { id, space: others.space.clone() });
-        let record = Record::open(others, id, epoch, load.rank).await?;
+        let record = Record::open(&others.with_timeout(time_left), id, epoch, load.rank).await?;
         Ok(*self.loading().record.insert(record))
     }
 }
