@@ -1,7 +1,9 @@
-//! A program that sets its time zone and puts it back. That holds for the whole process, so the test has one of its own.
+//! A program that sets its time zone or its locale and puts it back. That holds for the whole process, so the test has one of its own.
 
 use std::env;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::ffi::CStr;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,12 +14,17 @@ const USUAL: &str = "UTC0";
 const OTHER: &str = "JST-9";
 const LINE: Addr = Addr(SPACE_BASE);
 
-/// The executor's next run sets the zone and puts it back, as another thread of its program might.
-static IS_CHANGE_DUE: AtomicBool = AtomicBool::new(false);
+/// The executor's next run makes this change and undoes it, as another thread of its program might.
+static DUE_CHANGE: Mutex<Option<fn()>> = Mutex::new(None);
 
 fn set_zone(zone: &str) {
     // SAFETY: only the first call adds the variable, before there are other threads. The rest replace one pointer, and free nothing.
     unsafe { env::set_var("TZ", zone) };
+}
+
+fn set_locale(name: &CStr) {
+    // SAFETY: the name is a C string, and the C library keeps every locale that has been set.
+    assert!(!unsafe { libc::setlocale(libc::LC_ALL, name.as_ptr()) }.is_null());
 }
 
 /// Says whether an executor ran it, and whether it met a change that was undone.
@@ -26,10 +33,8 @@ fn count(section: &mut Section, (): &()) -> holdfast::Result<[u8; 2]> {
     let count: u64 = section.load(Ptr::at(LINE))?;
     section.store(Ptr::at(LINE), &(count + 1))?;
     let is_executor = thread::current().name() == Some("holdfast-calls");
-    let meets_change = is_executor && IS_CHANGE_DUE.swap(false, SeqCst);
-    if meets_change {
-        [OTHER, USUAL].into_iter().for_each(set_zone);
-    }
+    let change = DUE_CHANGE.lock().unwrap().take_if(|_| is_executor);
+    let meets_change = change.map(|make| make()).is_some();
     Ok([is_executor, meets_change].map(u8::from))
 }
 
@@ -56,8 +61,15 @@ fn no_call_counts_that_has_run_in_a_passing_zone() {
         thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(work)));
     };
 
-    IS_CHANGE_DUE.store(true, SeqCst);
-    call_until(&|| !IS_CHANGE_DUE.load(SeqCst));
+    let call_through = |change: fn()| {
+        *DUE_CHANGE.lock().unwrap() = Some(change);
+        call_until(&|| DUE_CHANGE.lock().unwrap().is_none());
+    };
+
+    call_through(|| [c"C.UTF-8", c"C"].into_iter().for_each(set_locale));
+    assert_eq!(misled.load(SeqCst), 0, "a call has run in another locale");
+
+    call_through(|| [OTHER, USUAL].into_iter().for_each(set_zone));
     holdfast_known::known_race("call-sees-passing-zone", "in another zone", || {
         assert_eq!(misled.load(SeqCst), 0, "a call has run in another zone")
     });

@@ -23,7 +23,7 @@ use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ExecutorKey, ProcedureId
 use holdfast_wire::space::LINE_BYTES;
 
 use super::procedures::{Offer, encode_failure};
-use super::surroundings::{Conventions, Sightings};
+use super::surroundings::{Conventions, Sightings, locale_changes};
 use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
@@ -330,6 +330,8 @@ impl Procedures for Runner {
             pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
         let Offer { procedure, surroundings } = &self.offers[place];
         let has_callers_conventions = |seen: &mut Sightings| seen.look() == Some(surroundings.conventions);
+        // A change is counted late, so the count is taken before the first look and after the last.
+        let changes_before = locale_changes();
         if is_unfit
             || !procedure.has_this_threads_float_mode()
             || !has_callers_conventions(&mut self.sightings)
@@ -357,6 +359,7 @@ impl Procedures for Runner {
         }
         match result {
             _ if exits::has_begun() || !has_callers_conventions(&mut self.sightings) => Ran::Declined,
+            _ if locale_changes() != changes_before => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
             Err(error) => Ran::Failed(encode_failure(&error).into()),

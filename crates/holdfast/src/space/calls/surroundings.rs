@@ -1,11 +1,12 @@
 //! What a procedure takes from its thread and process without naming a variable: the locale, the time zone and the stack.
 //!
 //! A program may change them at any time, so a call looks when it is sent, and an executor at each run. That misses a change which is
-//! undone within a run. So a process whose executor has seen it change twice keeps its calls to itself, and runs nobody else's.
+//! undone within a run. The C library counts those of the locale, but not of the zone. So a process whose executor has seen two changes
+//! keeps its calls to itself, and runs nobody else's.
 
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -105,6 +106,14 @@ impl Conventions {
         let add_item = |digest, item| unsafe { add_text(digest, libc::nl_langinfo(item)) };
         Conventions(items.fold(zone.0 ^ cpp_locale::digest().rotate_left(1), add_item))
     }
+}
+
+/// It grows just after each `setlocale` has taken effect, and with each change of `gettext`'s domains.
+pub(super) fn locale_changes() -> i32 {
+    unsafe extern "C" {
+        safe static _nl_msg_cat_cntr: AtomicI32;
+    }
+    _nl_msg_cat_cntr.load(SeqCst)
 }
 
 /// `text` must be null or a C string.
