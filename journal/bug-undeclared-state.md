@@ -17,4 +17,9 @@ The library gets the same arguments in both runs, so it can treat them different
 
 Each ends with no call running in another process. A program gets that today by declaring nothing, which is the default. `plain::call` is instrumented, and has no such gap.
 
+**What was tried.** Two narrower guards were built as a small C program that is linked with the library.
+
+- **Hide only the executable's variables during a run.** Protection keys could do that for one thread, but the test machine has none (`pkey_alloc` fails). `mprotect` does it for all threads. With a variable hidden for half of the time, 142,601 of another thread's 1,170,501 `read` calls into it failed with `EFAULT`, which no handler sees.
+- **Keep a call in its thread if that has changed a thread-local variable.** After one section the thread's variables differed from their first values in 42 bytes of the C library and 91 of Holdfast's, which in Rust is a part of the executable. In C the executable alone can be compared, but a counter that no procedure reads made it differ too. So correct programs would lose their executors, and globals would still get through.
+
 **Test.** `so_does_one_whose_declaration_leaves_a_variable_out`, which is expected to fail.
