@@ -1,5 +1,6 @@
 //! What a body runs by itself must not commit once for each of its tries.
 
+use std::cell::{Cell, UnsafeCell};
 use std::pin::pin;
 use std::task::{Context, Waker};
 
@@ -67,4 +68,70 @@ fn a_job_that_rayon_runs_while_a_body_waits_is_no_part_of_that_body() {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     pool.scope(|scope| (0..3).for_each(|_| scope.spawn(|_| job())));
     assert_eq!(current(&space, at(0)), 3);
+}
+
+/// The scheduler's context and the fiber's, and what the fiber runs.
+struct Fiber<'a> {
+    contexts: &'a UnsafeCell<[libc::ucontext_t; 2]>,
+    work: &'a dyn Fn(),
+}
+
+thread_local! {
+    static FIBER: Cell<*const Fiber<'static>> = const { Cell::new(std::ptr::null()) };
+}
+
+/// Saves this context and resumes the other.
+fn switch_from(own: usize) {
+    // SAFETY: `beside_fiber` keeps both contexts, and the fiber's stack, until the fiber has ended.
+    unsafe {
+        let contexts = (*FIBER.get()).contexts.get().cast::<libc::ucontext_t>();
+        assert_eq!(libc::swapcontext(contexts.add(own), contexts.add(1 - own)), 0);
+    }
+}
+
+/// Runs `work` on a fiber until it yields, then `meanwhile`, and then the rest of `work`.
+fn beside_fiber<T>(work: &dyn Fn(), meanwhile: impl FnOnce() -> T) -> T {
+    extern "C" fn begin() {
+        // SAFETY: it was set before the fiber began.
+        unsafe { ((*FIBER.get()).work)() }
+    }
+    let mut stack = vec![0_u8; 4 << 20];
+    // SAFETY: a context is plain data.
+    let fiber = Fiber { contexts: &UnsafeCell::new(unsafe { std::mem::zeroed() }), work };
+    FIBER.set((&raw const fiber).cast());
+    // SAFETY: the contexts and the stack stay where they are until this returns.
+    unsafe {
+        let [scheduler, own] = &mut *fiber.contexts.get();
+        libc::getcontext(own);
+        (own.uc_stack.ss_sp, own.uc_stack.ss_size) = (stack.as_mut_ptr().cast(), stack.len());
+        own.uc_link = scheduler;
+        libc::makecontext(own, begin, 0);
+    }
+    switch_from(0);
+    let result = meanwhile();
+    switch_from(0);
+    result
+}
+
+#[test]
+fn a_procedure_that_has_yielded_encloses_no_other_fiber() {
+    let (_cluster, space) = start();
+    let has_yielded = AtomicBool::new(false);
+    let inner = space.clone();
+    let yield_once = move |section: &mut Section, (): &()| {
+        if !has_yielded.swap(true, Ordering::Relaxed) {
+            switch_from(1);
+        }
+        assert!(matches!(inner.begin(), Err(Error::Invalid(_))), "the procedure itself has begun a section");
+        section.add(at(0), 1)
+    };
+    let yielding = space.define("yield", yield_once).unwrap();
+    let other = space.define("other", |section, (): &()| section.add(at(PAGE), 1)).unwrap();
+    let (written, read, called) = beside_fiber(&|| yielding.call(at(0), &()).unwrap(), || {
+        let written = space.run(|section| section.add(at(STRIPE), 1));
+        (written, space.run_read_only(|section| get(section, at(STRIPE))), other.call(at(PAGE), &()))
+    });
+    assert_eq!((written, read), (Ok(()), Ok(1)));
+    assert_eq!(current(&space, at(0)), 1);
+    holdfast_known::known_issue("call-refuses-other-fibers", "cannot make a call", || called.unwrap());
 }

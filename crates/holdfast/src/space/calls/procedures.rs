@@ -71,10 +71,22 @@ thread_local! {
 
 /// A procedure may run many times and in any process, so it must have no effect but through its own section.
 pub(crate) fn refuse_in_procedure(what: &str) -> Result<()> {
-    if IS_IN_PROCEDURE.get() {
+    if IS_IN_PROCEDURE.get() && is_in_body() {
         return Err(Error::Invalid(format!(
             "a procedure cannot {what}; it must use only the section that it is given"
         )));
+    }
+    Ok(())
+}
+
+/// This counts a procedure on another of the thread's fibers too. C++'s header keeps one call for each thread, so a second
+/// would take the place of the first.
+pub(super) fn refuse_second_call() -> Result<()> {
+    refuse_in_procedure("make a call")?;
+    if IS_IN_PROCEDURE.get() {
+        return Err(Error::Invalid(
+            "a fiber cannot make a call while another of its thread is in a procedure".into(),
+        ));
     }
     Ok(())
 }
