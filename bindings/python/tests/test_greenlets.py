@@ -1,6 +1,7 @@
 """Sections in greenlets, which take turns on one thread and one stack."""
 
 import ctypes
+import itertools
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -24,10 +25,11 @@ def transfer(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Trans
     cluster.run("g++", "-std=c++17", request.param, "-fPIC", "-shared", source, *flags, "-o", file)
     library = ctypes.PyDLL(str(file))
     library.attach(bytes(cluster.file))
-    library.transfer.restype = ctypes.c_bool
 
-    def call(pause: Callable[[], None], has_body: bool, goes_deep: bool = False) -> bool:
-        return bool(library.transfer(ctypes.CFUNCTYPE(None)(pause), has_body, goes_deep))
+    def call(pause: Callable[[], None], has_body: bool, goes_deep: bool = False, entry: str = "transfer") -> bool:
+        function = library[entry]
+        function.restype = ctypes.c_bool
+        return bool(function(ctypes.CFUNCTYPE(None)(pause), has_body, goes_deep))
 
     yield call
     library.detach()
@@ -49,6 +51,16 @@ def test_each_greenlet_follows_pointers_through_its_own_section(transfer: Transf
             if turn.dead:
                 assert is_saved
                 waiting.remove(turn)
+
+
+def test_so_do_two_whose_frames_cover_each_other(transfer: Transfer) -> None:
+    entries, either = ["transfer", "wide_transfer", "wider_transfer"], [False, True]
+    for first, second, *have_bodies in itertools.product(entries, entries, either, either):
+        works = zip(have_bodies, [first, second], strict=True)
+        both = [greenlet(partial(transfer, getcurrent().switch, has_body, True, entry)) for has_body, entry in works]
+        while both := [it for it in both if not it.dead]:
+            for turn in both:
+                assert turn.switch() or not turn.dead, (first, second, have_bodies)
 
 
 @pytest.mark.parametrize("goes_deep", [False, True])

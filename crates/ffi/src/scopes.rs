@@ -32,18 +32,25 @@ impl Mark {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct Frame {
+    end: usize,
+    return_address: usize,
+}
+
 struct Scope {
     mark: Mark,
     /// The end of the frame that made it.
     frame: usize,
+    /// A little below the start of that frame.
+    floor: usize,
     copies: usize,
     /// The mark of the scope that it began within.
     outer: Option<usize>,
     /// For a scope in its maker's frame, the rest is not looked for while the thread has no other.
     stack_end: Option<usize>,
-    is_on_stack: bool,
-    /// That of its maker, if it lies in the maker's own frame.
-    return_address: Option<usize>,
+    /// The frame that holds it, unless it lies off the stack.
+    owner: Option<Frame>,
     /// Its mark, and the return addresses from there up to the oldest scope. A greenlet seems to lie within the one that started
     /// it. If that one goes on first, its next call changes one of these.
     trail: Option<Arc<[Mark]>>,
@@ -60,10 +67,9 @@ thread_local! {
     static SCOPES: Cell<Option<ManuallyDrop<Arc<Scopes>>>> = const { Cell::new(None) };
 }
 
-/// The callers' frames, as far as they have unwind tables: the end of each, and its return address.
+/// The callers' frames, as far as they have unwind tables, the innermost first.
 struct Stack {
-    frames: Vec<(usize, usize)>,
-    start: usize,
+    frames: Vec<Frame>,
     end: usize,
 }
 
@@ -83,35 +89,35 @@ impl Stack {
             // SAFETY: the unwinder passes a live frame, and the stack that it was given.
             let (stack, end, next) =
                 unsafe { (&mut *stack.cast::<Stack>(), _Unwind_GetCFA(frame), _Unwind_GetIP(frame)) };
-            stack.frames.push((end, next));
-            (stack.start, stack.end) = (stack.start.min(end), end);
+            stack.frames.push(Frame { end, return_address: next });
+            stack.end = end;
             0
         }
-        let mut stack = Stack { frames: Vec::with_capacity(32), start: usize::MAX, end: 0 };
+        let mut stack = Stack { frames: Vec::with_capacity(32), end: 0 };
         // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
         unsafe { _Unwind_Backtrace(visit, (&raw mut stack).cast()) };
         stack
     }
 
-    fn spans(&self, address: usize) -> bool {
-        (self.start..self.end).contains(&address)
-    }
-
-    fn return_address(&self, frame: usize) -> Option<usize> {
-        self.frames.iter().find(|it| it.0 == frame).map(|it| it.1)
+    /// The start of the frame that holds this mark, and that frame.
+    fn owner(&self, mark: Mark) -> Option<(usize, Frame)> {
+        let pair = self.frames.windows(2).find(|pair| (pair[0].end..pair[1].end).contains(&mark.place))?;
+        mark.is_there().then_some((pair[0].end, pair[1]))
     }
 
     fn has(&self, scope: &Scope) -> bool {
-        let spans_place = self.spans(scope.mark.place);
-        if if spans_place { !scope.mark.is_there() } else { scope.is_on_stack } {
-            return false;
-        }
-        match (scope.return_address, scope.stack_end) {
-            // Another fiber's mark may be left in bytes that this one has not written.
-            (Some(address), _) => self.return_address(scope.frame) == Some(address),
+        let owner = self.owner(scope.mark).map(|it| it.1);
+        match (scope.owner, scope.stack_end) {
+            // Another fiber's mark may be left in bytes that one of these frames has not written.
+            (Some(_), _) => owner == scope.owner,
             (None, Some(end)) => end == self.end,
-            (None, None) => spans_place || self.spans(scope.frame),
+            (None, None) => owner.is_some(),
         }
+    }
+
+    /// A frame that is much larger than the scope's may be another fiber's, which covers that one. It may also just pass large arguments.
+    fn surely_has(&self, scope: &Scope) -> bool {
+        self.has(scope) && self.owner(scope.mark).is_none_or(|(start, _)| start >= scope.floor)
     }
 
     /// A frame's last word is its return address. On a machine where it is not, a change there only costs a walk.
@@ -119,18 +125,15 @@ impl Stack {
         let ends = self
             .frames
             .iter()
-            .map(|it| it.0)
+            .map(|it| it.end)
             .filter(|end| (mark.place + 1..=last_frame.min(self.end - 1)).contains(end));
         std::iter::once(mark).chain(ends.map(|end| Mark::read(end - size_of::<usize>()))).collect()
     }
 
     /// Notes that the scope is one of this stack's.
     fn adopt(&self, scope: &mut Scope) {
-        let place = scope.mark.place;
         scope.stack_end = Some(self.end);
-        scope.is_on_stack = self.spans(place);
-        scope.return_address =
-            self.return_address(scope.frame).filter(|_| scope.is_on_stack && place < scope.frame);
+        scope.owner = self.owner(scope.mark).map(|it| it.1);
     }
 }
 
@@ -161,29 +164,22 @@ pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies:
             Mark { place: place as usize, value: scopes.last().map_or(FIRST_MARK, |it| it.mark.value + 1) };
         // SAFETY: see the crate's rule.
         unsafe { place.write(mark.value) };
-        let mut scope = Scope {
-            mark,
-            frame,
-            copies,
-            outer: None,
-            stack_end: None,
-            is_on_stack: false,
-            return_address: None,
-            trail: None,
-        };
-        let is_in_makers_frame = ((&raw const scope).addr()..frame).contains(&mark.place);
+        let floor = (&raw const mark).addr();
+        let mut scope =
+            Scope { mark, frame, floor, copies, outer: None, stack_end: None, owner: None, trail: None };
         if let Some(oldest) = scopes.first_mut() {
             let stack = Stack::walk();
-            // To lie between the frames is not enough: a fiber's stack may be an array in one of them.
-            if oldest.stack_end.is_none() && stack.return_address(oldest.frame).is_some() && stack.has(oldest)
+            // To lie in some frame is not enough: a fiber's stack may be an array in it.
+            if oldest.stack_end.is_none()
+                && stack.owner(oldest.mark).is_some_and(|it| it.1.end == oldest.frame)
             {
                 stack.adopt(oldest);
             }
             stack.adopt(&mut scope);
-            let last_frame = oldest.return_address.map_or(usize::MAX, |_| oldest.frame);
-            scope.trail = scope.is_on_stack.then(|| stack.trail(mark, last_frame));
-            scope.outer = scopes.iter().rfind(|it| stack.has(it)).map(|it| it.mark.value);
-        } else if !is_in_makers_frame {
+            let last_frame = oldest.owner.map_or(usize::MAX, |it| it.end);
+            scope.trail = scope.owner.map(|_| stack.trail(mark, last_frame));
+            scope.outer = scopes.iter().rfind(|it| stack.surely_has(it)).map(|it| it.mark.value);
+        } else if !(floor..frame).contains(&mark.place) {
             // Its maker may return, and then nothing shows its stack.
             Stack::walk().adopt(&mut scope);
         }

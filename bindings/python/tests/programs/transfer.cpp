@@ -21,7 +21,7 @@ __attribute__((noinline)) static void credit_from_below(Ptr<long> account) {
 }
 
 // Whether both accounts were saved.
-extern "C" bool transfer(void (*pause)(), bool has_body, bool goes_deep) try {
+__attribute__((always_inline)) inline bool move_ten(void (*pause)(), bool has_body, bool goes_deep) try {
   const Ptr<long> from = space->run([](Section &section) { return section.alloc<long>(HF_PAGE_SIZE); }), to = from + 100;
   const auto body = [=](Section &) {
     *from -= 10;
@@ -44,3 +44,17 @@ extern "C" bool transfer(void (*pause)(), bool has_body, bool goes_deep) try {
 } catch (const holdfast::Error &) {
   return false;
 }
+
+template <std::size_t Unused>
+__attribute__((always_inline)) inline bool move_ten_beside(void (*pause)(), bool has_body, bool goes_deep) {
+  char unused[Unused];
+  asm volatile("" : : "r"(unused));
+  const bool is_saved = move_ten(pause, has_body, goes_deep);
+  asm volatile("" : : "r"(unused));
+  return is_saved;
+}
+
+// All are called from one place, so their frames differ only in size.
+extern "C" bool transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1>(pause, has_body, goes_deep); }
+extern "C" bool wide_transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1 << 15>(pause, has_body, goes_deep); }
+extern "C" bool wider_transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1 << 16>(pause, has_body, goes_deep); }
