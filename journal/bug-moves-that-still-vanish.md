@@ -14,16 +14,15 @@ Two right programs were refused instead: one had overwritten its variable since 
 | `text.assign(std::move(outer))`, a move with an allocator, a local `splice` or `merge` | These were inherited, and told the runtime nothing. | They tell it. |
 | `map.insert({std::move(name), 1})` | The pair's key is constant, so its second move is a copy. | The copy of a constant that is moved takes along what had been moved there. |
 | a `std::` parameter that is made from a `holdfast::` container | Nothing tells of a standard container's moves, nor of its end. | The conversion's buffer is followed instead. |
-| a `std::` parameter that is made from a `std::` container, `std::exchange`, a node handle | The same. | The buffer or node counts if it is older than the section. |
+| a node handle | The same. | The node counts if it is older than the section. |
+| a `std::` parameter that is made from a `std::` container, `std::exchange` | The same. | The buffer counts if an outer section has allocated it. |
 | a parameter that is filled from an outer vector's new element | Only inner sections followed the try's own blocks. | The outermost follows them as far as the body's variables. |
 | the two wrong refusals | An assignment kept its target's origin. An exception's memory is kept until the try ends. | It drops the origin. Only the exception that leaves the section outlives it. |
 
-A buffer that the try has not allocated may be a pure function's new result, as in `shared = read_line()`. So it counts only if the try has overwritten a pointer to it in older memory.
-
-**What stays.** A `std::` variable on the way hides a string of up to 15 characters, which has no buffer, and a container that gets a new buffer or first node on the way.
+**What stays.** A `std::` container that is older than the try still loses its elements by way of another `std::` variable. Its buffer looks like a pure function's new result, and [the rule that told them apart was undone](bug-pure-result-refused.md).
+A `std::` variable on the way also hides a string of up to 15 characters, which has no buffer, and a container that gets a new buffer or first node there.
 A list in braces is copied, so `shared = {std::move(outer)}` is no move into the space.
 
-**Cost.** An assignment to a local container makes a call, as its move and destruction did. A section that takes over an outer `std::` container's buffer, refills it, moves it into the space and throws is refused too.
-So is one that moves a pure function's result there, and overwrites a stale pointer that has the same address. A section that sorts 50,000 local strings took 140 to 189 ms, and 122 to 158 before. Following every move between its own blocks took 460.
+**Cost.** An assignment to a local container makes a call, as its move and destruction did. A section that sorts 50,000 local strings took 140 to 189 ms, and 122 to 158 before. Following every move between its own blocks took 460.
 
 **Test.** `containers::inner_sections_and_exceptions_keep_each_block_with_one_owner`, in its cases `no_exception_leaves_moved_elements_in_neither_place` and `what_was_not_taken_from_an_outer_container_is_not_refused`.

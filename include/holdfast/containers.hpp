@@ -93,7 +93,8 @@ class Placed : public Base {
   template <class Other, std::enable_if_t<!std::is_base_of_v<Placed, std::decay_t<Other>> && std::is_assignable_v<Base &, Other>, int> = 0>
   Placed &operator=(Other &&other) {
     if constexpr (std::is_same_v<Other, Base>) return take(other);
-    note_loss();
+    // A view or a pointer may lead to its own letters.
+    if constexpr (std::is_same_v<std::decay_t<Other>, Base> || std::is_same_v<std::decay_t<Other>, Local>) note_loss();
     Base::operator=(std::forward<Other>(other));
     if constexpr (std::is_same_v<Other, Local>) {
       note_move(this, this->get_allocator() != Allocator(), other);
@@ -135,9 +136,14 @@ class Placed : public Base {
     if (!is_in_space(this)) holdfast_plain_before_move(this, nullptr, Moved::all);
   }
 
-  template <class Source>
-  void note_nodes(const Source &source) noexcept {
-    if (!is_in_space(this) && has_local_elements(source)) holdfast_plain_before_move(this, std::addressof(source), Moved::some);
+  // `take` moves any number of nodes here from `source`, which is on the same side.
+  template <class Source, class Take>
+  void take_nodes(const Source &source, Take take) {
+    if (source.empty()) return;
+    if (is_in_space(this) || !has_local_elements(source)) return take();
+    const std::size_t size = this->size();
+    take();
+    if (this->size() > size) holdfast_plain_before_move(this, std::addressof(source), Moved::some);
   }
 
  private:
@@ -247,15 +253,14 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
   template <class Source>
   void merge(Source &&source) {
     require_one_side(*this, source);
-    this->note_nodes(source);
     const Recount<Base> recount(*this);
-    if (!source.empty()) Base::merge(source);
+    this->take_nodes(source, [&] { Base::merge(source); });
   }
 
  private:
   void accept(const typename Base::node_type &node) {
     require_one_side(*this, node);
-    if (has_local_elements(node)) holdfast_plain_before_move(this, target_of(node), Moved::buffer);
+    if (has_local_elements(node)) holdfast_plain_before_move(this, target_of(node), Moved::some);
   }
 };
 
@@ -268,14 +273,12 @@ class Linked : public Placed<Base, Local> {
   template <class Source, class... Range>
   void splice(typename Base::const_iterator before, Source &&source, Range... range) {
     require_one_side(*this, source);
-    this->note_nodes(source);
-    if (!source.empty()) Base::splice(before, source, range...);
+    this->take_nodes(source, [&] { Base::splice(before, source, range...); });
   }
   template <class Source, class... Order>
   void merge(Source &&source, Order... order) {
     require_one_side(*this, source);
-    this->note_nodes(source);
-    if (!source.empty()) Base::merge(source, order...);
+    this->take_nodes(source, [&] { Base::merge(source, order...); });
   }
 };
 

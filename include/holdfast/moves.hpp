@@ -7,9 +7,9 @@ namespace holdfast::detail {
 // What leaves a local container.
 enum class Moved {
   all,
-  // Nodes, which join those of the taker.
+  // Nodes, which join those of the taker. `from` may be a node.
   some,
-  // The same, but `from` is the address of a node or of a standard container's first element.
+  // The same, but `from` is the address of a standard container's first element.
   buffer,
   // A move of a constant, such as a map's key, copies it. So only what was moved there before can be lost.
   constant

@@ -37,9 +37,8 @@ class Moves {
   struct Origin {
     // How many of the open sections had begun when its memory was made. It outlives the others.
     std::size_t depth;
-    // What only the section's end can judge: a place in a block of the try's, which may be freed by then, or a buffer that the
-    // try has not allocated, which a pure function may have. Otherwise null.
-    const void *doubt;
+    // A place in a block of the try's, or null. It outlives the section too, unless that block is freed first.
+    const void *place;
   };
 
   bool is_in_frames(const void *at) const { return address(__builtin_frame_address(0)) <= address(at) && address(at) < sections_.front().first_frame; }
@@ -51,7 +50,7 @@ class Moves {
   // Of the moves into the space: how many there are, and the number of the last for each part of an origin.
   std::uint64_t count_ = 0;
   OwnMap<std::size_t, std::uint64_t> last_by_depth_;
-  OwnMap<const void *, std::uint64_t> last_by_doubt_;
+  OwnMap<const void *, std::uint64_t> last_by_place_;
 };
 
 }  // namespace holdfast::plain

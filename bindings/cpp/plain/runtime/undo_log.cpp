@@ -134,10 +134,6 @@ bool UndoLog::was_freed(const void *at) {
   return freed_.overlaps(at, 1);
 }
 
-bool UndoLog::overwrote_pointer_to(const Ranges &targets) {
-  return written_.any_changed_word([&](const void *at, const void *first) { return targets.overlaps(first, 1) && !was_allocated(at, 1); });
-}
-
 // Only what the try has written can lead to its blocks.
 Ranges UndoLog::orphans() {
   OwnMap<hf_addr, Bytes> unreached_by_end;

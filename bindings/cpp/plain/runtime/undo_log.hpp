@@ -78,8 +78,6 @@ class UndoLog {
   bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
   // What the try has allocated counts as changed.
   bool was_changed(const void *at, std::size_t len);
-  // Whether memory that is older than the try led to any of these addresses, and no longer does.
-  bool overwrote_pointer_to(const Ranges &targets);
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
 

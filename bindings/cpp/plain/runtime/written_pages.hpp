@@ -53,22 +53,6 @@ class WrittenPages {
     return holds;
   }
 
-  // Whether `test` holds for the address and the first value of any aligned word that now has another, outside private pages.
-  template <class Test>
-  bool any_changed_word(Test test) const {
-    bool holds = false;
-    for (const Page &page : pages_) {
-      page.saved.each_run(true, 0, HF_PAGE_SIZE, [&](std::size_t from, std::size_t len) {
-        const void *word;
-        for (std::size_t at = from + -from % sizeof word; !holds && at + sizeof word <= from + len; at += sizeof word) {
-          std::memcpy(&word, page.first + at, sizeof word);
-          holds = std::memcmp(&word, page.start + at, sizeof word) != 0 && test(page.start + at, word);
-        }
-      });
-    }
-    return holds;
-  }
-
   // Whether `test` holds for the address of any byte that others have changed after the try.
   template <class Test>
   bool any_overwritten(Test test) {

@@ -54,8 +54,18 @@ fn run_limit(case: &str) {
 
 #[test]
 fn what_was_moved_in_before_an_exception_is_somewhere() {
-    known_issue("exception-drops-moved-data", "size() == 3", || {
-        run_limit("what_was_moved_in_before_an_exception_is_somewhere")
+    for case in [
+        "what_was_moved_in_before_an_exception_is_somewhere",
+        "what_went_by_way_of_a_standard_variable_is_somewhere",
+    ] {
+        known_issue("exception-drops-moved-data", "size() == 3", || run_limit(case));
+    }
+}
+
+#[test]
+fn a_pure_functions_result_does_not_outlive_its_section() {
+    known_issue("pure-result-refused", "!is_result_refused", || {
+        run_limit("a_pure_functions_result_does_not_outlive_its_section")
     });
 }
 

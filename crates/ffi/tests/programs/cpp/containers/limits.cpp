@@ -15,6 +15,22 @@ static void what_was_moved_in_before_an_exception_is_somewhere() {
   CHECK(local.size() + shared.copy().size() == 3);
 }
 
+static void what_went_by_way_of_a_standard_variable_is_somewhere() {
+  const Shared<holdfast::vector<int>> shared;
+  std::vector<int> local{1, 2, 3};
+  THROWS(std::exception, atomically([&] { *shared = std::exchange(local, {}), throw std::range_error("full"); }));
+  CHECK(local.size() + shared.copy().size() == 3);
+}
+
+HOLDFAST_PURE static std::vector<std::string> read_words() { return {"Albany", "Rye"}; }
+
+static void a_pure_functions_result_does_not_outlive_its_section() try {
+  const Shared<holdfast::string> shared;
+  const bool is_result_refused = is_refused("neither place", [&] { *shared = std::move(read_words()[0]), throw 1; });
+  CHECK(!is_result_refused);
+} catch (int) {
+}
+
 static void what_a_committed_section_printed_outlasts_its_process() {
   long *const count = reinterpret_cast<long *>(fresh(8));
   if (fork() == 0) {
@@ -55,5 +71,6 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
   CHECK(!has_overrun);
 }
 
-MAIN(CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
+MAIN(CASE(what_went_by_way_of_a_standard_variable_is_somewhere), CASE(a_pure_functions_result_does_not_outlive_its_section),
+     CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
      CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))

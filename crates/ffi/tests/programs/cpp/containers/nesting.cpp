@@ -143,7 +143,6 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
     std::vector<Order> orders{{"Harrison", {5}}};
     holdfast::list<int> stops{6};
     holdfast::set<int> zones{7};
-    std::string note = name_of(4);
 
     bool are_whole() const { return numbers.size() == 3 && name == "Rye" && standard.size() == 1 && orders.at(0).name == "Harrison"; }
   };
@@ -164,9 +163,10 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
   refuses([&](Locals &from) { book->tolls.insert({std::move(from.name), 1}); });
   refuses([&](Locals &from) { book->note.assign(std::move(from.name)); });
   refuses([&](Locals &from) { book->set_last(std::move(from.numbers)); });
-  refuses([&](Locals &from) { book->set_last(std::exchange(from.standard, {})); });
-  refuses([&](Locals &from) { book->set_note(std::move(from.note)); });
-  refuses([&](Locals &from) { book->add({std::exchange(from.note, {}), {}}); });
+  refuses([&](Locals &from) {
+    holdfast::string trimmed = std::move(from.name);
+    trimmed = std::string_view(trimmed).substr(1), book->note = std::move(trimmed);
+  });
   refuses([&](Locals &from) { book->last = Numbers(std::move(from.numbers), {}); });
   refuses([&](Locals &from) { book->orders.push_back(std::move(std::exchange(from.orders, {})[0])); });
   refuses([&](Locals &from) { book->add(std::move(from.orders.emplace_back(Order{"Rye", {}}))); });
@@ -194,6 +194,11 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
     batch.push_back(std::move(from.orders[0])), batch.resize(9);
     book->orders = std::move(batch);
   });
+
+  CHECK(is_refused("neither place", [&] {
+    std::string note = name_of(4);
+    declined([&] { book->set_note(std::move(note)); });
+  }));
 
   Locals older;
   Numbers other;
@@ -233,6 +238,17 @@ static void what_was_not_taken_from_an_outer_container_is_not_refused() {
   allows_after([](Numbers &work) { work = Numbers(); });
   allows_after([&](Numbers &work) { work = book->last; });
   allows([&](Numbers &from) { book->set_last({from.begin(), from.end()}), book->set_last(Numbers(from)), book->set_note(read_note()); });
+  // The spare room of `notes` keeps the address that the pure function is given next.
+  std::vector<std::string> notes;
+  for (int nth = 0; nth < 20; ++nth) notes.clear(), declined([&] { book->note = read_note(), notes.push_back(name_of(4)); });
+  holdfast::set<int> zones{1};
+  holdfast::list<int> stops{2};
+  declined([&] {
+    holdfast::set<int> own_zones{1};
+    holdfast::list<int> own_stops{3};
+    own_zones.merge(zones), own_stops.splice(own_stops.end(), stops, stops.end(), stops.end());
+    book->zones = std::move(own_zones), book->stops = std::move(own_stops);
+  });
   allows([&](const Numbers &from) { book->routes.emplace(1, std::move(from)); });
   allows([&](Numbers &from) {
     try {
