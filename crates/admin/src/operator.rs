@@ -185,7 +185,7 @@ impl Operator {
         let gone = self.word.as_ref().map_or(Vec::new(), |word| word.to_root.gone.clone());
         let longest_election = self.layout.timing.timers().probation;
         let began = Instant::now();
-        let mut is_ordered = false;
+        let (mut is_ordered, mut others_since) = (false, None);
         loop {
             let (survey, status) = self.look()?;
             self.repeat_word(&survey, &status);
@@ -198,8 +198,10 @@ impl Operator {
                 Some(_) => !status.awaited.iter().any(|node| gone.contains(node)),
                 None => false,
             };
+            // In mid-election, a candidate is doubted until its voters have heard of its new term.
             let awaits_others = status.awaited.iter().any(|node| !gone.contains(node));
-            if is_done || awaits_others && began.elapsed() > longest_election {
+            others_since = awaits_others.then(|| others_since.unwrap_or_else(Instant::now));
+            if is_done || others_since.is_some_and(|since| since.elapsed() > longest_election) {
                 return Ok(status);
             }
             if began.elapsed() > ORDER_TIMEOUT {

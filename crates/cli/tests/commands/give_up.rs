@@ -96,3 +96,25 @@ fn the_word_is_not_called_done_while_a_group_waits_for_a_hung_disk() {
     assert!(!said.contains("Done"), "{said}");
     assert_contains(&said, "stop the node");
 }
+
+/// In mid-election a voter may seem doubted for a moment. To stop there would leave the homes without the word.
+#[test]
+fn a_word_is_not_abandoned_the_moment_that_another_node_is_awaited() {
+    let mut cluster = Cluster::start_with(5, 1, |layout| layout.replicas = 5);
+    let longest_election = cluster.layout().timing.timers().probation;
+    cluster.kill_all();
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.wait_for("too few nodes", |status| status.missing == [2, 3, 4]);
+    let file = holdfast_transport::ClusterFile::load(cluster.cluster_file()).unwrap();
+    let mut operator = holdfast_admin::Operator::new(&file).unwrap();
+    let (survey, _) = operator.look_before_order().unwrap();
+    operator.give_up(&[4], &survey);
+    std::thread::scope(|scope| {
+        let delivery = scope.spawn(|| operator.deliver_word());
+        std::thread::sleep(longest_election);
+        let began = Instant::now();
+        cluster.start_node(2);
+        assert!(delivery.join().unwrap().unwrap().awaited.contains(&3));
+        assert!(began.elapsed() >= longest_election);
+    });
+}

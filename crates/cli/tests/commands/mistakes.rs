@@ -239,15 +239,7 @@ fn a_restore_that_gives_up_does_not_open_the_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
     let first = Stepped::until_status(&target, &ones.restore(), |status| status.restoring);
-    // The first may have written any part by now, and more of it may yet land. So only the epoch tells whose turn it is.
-    let is_second =
-        |status: &Status| status.computes.iter().any(|it| it.epochs.iter().any(|&epoch| epoch > 1));
-    let progress =
-        |status: &Status| Vec::from_iter(status.homes.iter().map(|home| (home.pages, home.commits)));
-    let before = progress(&target.status());
-    let has_written =
-        |status: Status| is_second(&status) && status.used_bytes >= MIB && progress(&status) != before;
-    Stepped::until_status(&target, &ones.restore(), has_written).kill();
+    Stepped::until_it_says(folder, &ones.restore(), "Opening the cluster").kill();
     assert!(!first.wake());
     assert!(target.status().restoring);
     assert!(matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(_))));
