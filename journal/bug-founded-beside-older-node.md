@@ -1,6 +1,6 @@
 # founded-beside-older-node: a new cluster with one node of 0.2.0 had no leaders
 
-**Found by** a model testing upgrades, once. Another staged it on real processes.
+**Found by** a model testing upgrades, once. Two others staged it on real processes.
 
 **How it showed.** Three new nodes started, one of them of 0.2.0. If a newer one won the root's first election, no home ever had a leader. `status` named the old node, and said to install a later release.
 

@@ -1,8 +1,10 @@
 """Snapshots of all volumes are restored to new volumes, and serve. Later they are restored to new volumes again, and should serve again.
-Where they do not, `status` must show the way out, and that must work. In the control the markers are deleted first."""
+Where they do not, `status` must show the way out, and that must work. In the control the markers are deleted first.
+In the second try the snapshots are from before the upgrade."""
 from cases.volumes import WORDS, clone, moved_to_clones, restart_on
 from lab import *
 
+TRIES = 2
 KNOWN = ("second-restore-is-lost", "only once the markers are deleted")
 
 
@@ -12,7 +14,7 @@ def delete_markers() -> None:
 
 
 def main(turn: int) -> None:
-    cluster = moved_to_clones()
+    cluster = moved_to_clones(second_release() if turn else PROJECT)
     clone("first", "second")
     if not FAULT:
         delete_markers()

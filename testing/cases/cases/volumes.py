@@ -20,8 +20,9 @@ def clone(device: str, to: str) -> None:
         shell(f"cp --sparse=always {device}{node} {to}{node}")
 
 
-def moved_to_clones() -> Cluster:
-    """A stopped cluster. Its words are 1 on the devices `first`, and 2 on their `clone`s, where it last served."""
+def moved_to_clones(founder: Path = PROJECT) -> Cluster:
+    """A stopped cluster. Its words are 1 on the devices `first`, and 2 on their `clone`s, where it last served, under this release."""
+    use(founder)
     cluster = Cluster(3, homes=2)
     for node in range(3):
         shell(f"truncate -s 1G first{node} && mkfs.ext4 -q first{node}")
@@ -31,7 +32,10 @@ def moved_to_clones() -> Cluster:
     for node in range(3):
         shell(f"umount {cluster.dir(node)}")
     clone("first", "clone")
-    restart_on(cluster, "clone")
+    mount(cluster, "clone")
+    use(PROJECT)
+    for node in range(3):
+        cluster.start(node)
     promise(cluster.is_healthy(60) and cluster.put(WORDS, 2) == "HF_OK", "the clones do not serve")
     cluster.stop_all()
     return cluster
