@@ -68,6 +68,9 @@ pub struct Config {
     pub fence_notice: Now,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
+    /// Where its feeds begin: past all that earlier processes' feeds have reached. Terms recur if every node goes back to a snapshot,
+    /// and a cache must not take this feed for the one that it followed.
+    pub first_feed_sequence: u64,
     /// A home that keeps this many old commits for another's sake asks that one directly what it has decided.
     pub held_commits: usize,
     /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
@@ -105,6 +108,7 @@ impl Config {
             max_echo_age: MAX_ECHO_AGE,
             fence_notice: MAX_ECHO_AGE * 9 / 8,
             feed_changes: 1 << 16,
+            first_feed_sequence: 0,
             held_commits: 256,
             age_step: AGE_STEP,
         }

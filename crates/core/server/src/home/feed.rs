@@ -48,8 +48,8 @@ struct Entry {
 }
 
 impl Feed {
-    pub fn new(term: Term, max_entries: usize) -> Feed {
-        let cursor = FeedCursor { term, sequence: 0 };
+    pub fn new(term: Term, first_sequence: u64, max_entries: usize) -> Feed {
+        let cursor = FeedCursor { term, sequence: first_sequence };
         Feed { subscribed: PageMap::default(), entries: VecDeque::new(), max_entries, cursor }
     }
 
@@ -169,7 +169,7 @@ mod tests {
 
     #[test]
     fn a_thousand_caches_hear_only_of_their_own_pages() {
-        let mut feed = Feed::new(1, 1 << 16);
+        let mut feed = Feed::new(1, 0, 1 << 16);
         for epoch in 0..1000 {
             feed.subscribe_lines(Subscriber::of(epoch), [line(epoch, 3)].into_iter());
             feed.note_write(line(epoch, 3), Time(1));
@@ -181,7 +181,7 @@ mod tests {
 
     #[test]
     fn only_the_first_write_to_what_is_cached_makes_an_entry() {
-        let mut feed = Feed::new(1, 16);
+        let mut feed = Feed::new(1, 0, 16);
         let [of_line, of_page] = [1, 2].map(Subscriber::of);
         feed.subscribe_lines(of_line, [line(7, 3)].into_iter());
         feed.subscribe_pages(of_page, [7].into_iter());

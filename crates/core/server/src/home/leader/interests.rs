@@ -34,7 +34,7 @@ impl Interests {
     pub fn new(term: Term, cx: &Host) -> Interests {
         Interests {
             claims: Claims::new(&cx.timers),
-            feed: Feed::new(term, cx.shared.config.feed_changes),
+            feed: Feed::new(term, cx.shared.config.first_feed_sequence, cx.shared.config.feed_changes),
             executors: Executors::new(term),
             busy: BusyLines::new(cx.shared.config.layout.border()),
         }

@@ -1,0 +1,64 @@
+//! A program that stays attached while every node goes back to a snapshot. It may see the past, but no mixture.
+
+use std::process::Command;
+use std::time::Duration;
+
+use super::*;
+
+/// One word on each home.
+fn words(section: &mut Section, homes: std::ops::Range<u32>) -> Result<Vec<i64>> {
+    homes.map(|home| get(section, at(u64::from(home) * STRIPE))).collect()
+}
+
+/// The words are 1 in the snapshot, and 2 while `look` runs. With one node, the terms that follow are the same both times.
+fn go_back_after<T>(look: impl FnOnce(&Space) -> T) -> (Cluster, Space, T) {
+    let mut cluster = Cluster::start(1, HOMES);
+    let space = attach(&cluster);
+    space.set_timeout(Duration::from_secs(60));
+    let fill = |value| {
+        let write = |section: &mut Section| {
+            (0..HOMES.into()).try_for_each(|home| put(section, at(home * STRIPE), value))
+        };
+        space.run(write).unwrap()
+    };
+    let (dir, snapshot) = (cluster.dir(0), cluster.folder().join("snapshot"));
+    fill(1);
+    cluster.stop(0);
+    assert!(Command::new("cp").arg("-a").args([&dir, &snapshot]).status().unwrap().success());
+    cluster.start_all();
+    fill(2);
+    let seen = look(&space);
+    cluster.stop(0);
+    std::fs::remove_dir_all(&dir).unwrap();
+    std::fs::rename(snapshot, dir).unwrap();
+    cluster.delete_marker(0);
+    cluster.start_all();
+    cluster.wait_healthy();
+    (cluster, space, seen)
+}
+
+#[test]
+fn nothing_that_was_cached_outlasts_the_nodes_going_back() {
+    let cache_some = |space: &Space| {
+        (0..20).for_each(|_| assert_eq!(space.run_read_only(|it| words(it, 0..2)), Ok(vec![2; 2])));
+    };
+    let (_cluster, space, ()) = go_back_after(cache_some);
+    for _ in 0..3 {
+        assert_eq!(space.run_read_only(|section| words(section, 0..HOMES)), Ok(vec![1; 4]));
+        assert_eq!(space.run(|section| words(section, 0..HOMES)), Ok(vec![1; 4]));
+    }
+}
+
+#[test]
+fn nor_does_a_snapshot() {
+    let read_some = |space: &Space| {
+        let snapshot = space.snapshot(Duration::from_secs(300)).unwrap();
+        assert_eq!(snapshot.run(|section| words(section, 0..2)), Ok(vec![2; 2]));
+        snapshot
+    };
+    let (_cluster, _space, snapshot) = go_back_after(read_some);
+    let seen = snapshot.run(|section| words(section, 0..HOMES));
+    holdfast_known::known_race("go-back-attached", "two histories", || {
+        assert!(seen.is_err() || seen == Ok(vec![2; 4]), "it has read two histories: {seen:?}")
+    });
+}

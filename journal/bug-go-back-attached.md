@@ -1,0 +1,18 @@
+# go-back-attached: a program that stays attached while all nodes go back reads two histories (partly open)
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** Every node was [put back to a snapshot](../docs/operations/failures.md#going-back-to-snapshots), and a program stayed attached. Its read-only sections then saw half of a section that had been given up, again and again. Release 0.2.0 does the same.
+
+**Cause.** A cache knew a home's feed by its leader's term. Nodes that start twice from the same disks elect leaders of the same terms, and each feed began at 0. So the new leader said that nothing had changed, of pages that it had never served.
+
+**Fix.** A node's feeds begin at the wall clock's microseconds when it starts. No feed grows that fast, so a cursor from an earlier process is too old, which voids its subscriptions as any gap does.
+If the clock was set back, or the new term is lower, the cache ignores the notices and goes to the home. No message has changed its form, so programs of 0.2.0 gain too.
+
+**What is open.** A snapshot or a try that is open throughout mixes what it has read with what the nodes now have. Both are true of its stamp, in different histories.
+The nodes cannot tell going back from a power loss, so only the program could, and only if each term of the root had a random name that its log kept. That changes the log and the stamps, and was not built.
+A program whose epoch the nodes no longer know may also be refused until it attaches anew. The steps now say to stop every program.
+
+**Tests.** `nothing_that_was_cached_outlasts_the_nodes_going_back`; and `nor_does_a_snapshot`, which is expected to fail.
+
+**Cost.** Up to 7 more bytes for each place in a feed that a message names: one in an answer that subscribes, and in a notice two and one for each change.
