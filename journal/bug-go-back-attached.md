@@ -7,12 +7,15 @@
 **Cause.** A cache knew a home's feed by its leader's term. Nodes that start twice from the same disks elect leaders of the same terms, and each feed began at 0. So the new leader said that nothing had changed, of pages that it had never served.
 
 **Fix.** A node's feeds begin at the wall clock's microseconds when it starts. No feed grows that fast, so a cursor from an earlier process is too old, which voids its subscriptions as any gap does.
-If the clock was set back, or the new term is lower, the cache ignores the notices and goes to the home. No message has changed its form, so programs of 0.2.0 gain too.
+If the clock was set back, or the new term is lower, the cache ignores the notices and goes to the home. No message has changed its form, so programs of 0.2.0 gain that much too.
+
+That was not enough: beside a busy second program, one run in eight was still torn. Stamps recur too, and a cached page may hold for the new stamp with no notice. The root starts above a program's own stamps, but a home may have promised it more, and a read-only key's times are not followed.
+No home is ever ahead of the root. So a stamp that is no later than one which a node had vouched for before the ask shows that the nodes have gone back, and the program empties its cache.
 
 **What is open.** A snapshot or a try that is open throughout mixes what it has read with what the nodes now have. Both are true of its stamp, in different histories.
 The nodes cannot tell going back from a power loss, so only the program could, and only if each term of the root had a random name that its log kept. That changes the log and the stamps, and was not built.
 A program whose epoch the nodes no longer know may also be refused until it attaches anew. The steps now say to stop every program.
 
-**Tests.** `nothing_that_was_cached_outlasts_the_nodes_going_back`; and `nor_does_a_snapshot`, which is expected to fail.
+**Tests.** `nothing_that_was_cached_outlasts_the_nodes_going_back` and `nor_does_what_was_cached_for_stamps_that_recur`; and `nor_does_a_snapshot`, which is expected to fail.
 
 **Cost.** Up to 7 more bytes for each place in a feed that a message names: one in an answer that subscribes, and in a notice two and one for each change.

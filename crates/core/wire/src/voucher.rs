@@ -41,6 +41,12 @@ impl Vouched {
         self.0.is_multiple_of(MODULUS)
     }
 
+    /// The stamp that it vouches for, if it is intact.
+    #[inline]
+    pub fn stamp(self) -> Option<Time> {
+        self.is_intact().then(|| Time::of_stamp(self.0 >> CHECK_BITS))
+    }
+
     /// For a message with this time. It covers that only if this does.
     #[inline]
     pub fn voucher_for(self, time: Time) -> Voucher {

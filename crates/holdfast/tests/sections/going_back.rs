@@ -11,15 +11,18 @@ fn words(section: &mut Section, homes: std::ops::Range<u32>) -> Result<Vec<i64>>
 }
 
 /// The words are 1 in the snapshot, and 2 while `look` runs. With one node, the terms that follow are the same both times.
-fn go_back_after<T>(look: impl FnOnce(&Space) -> T) -> (Cluster, Space, T) {
+fn go_back_after<T>(
+    attach_reader: fn(&Cluster) -> Space,
+    look: impl FnOnce(&Space) -> T,
+) -> (Cluster, Space, T) {
     let mut cluster = Cluster::start(1, HOMES);
-    let space = attach(&cluster);
-    space.set_timeout(Duration::from_secs(60));
+    let (writer, space) = (attach(&cluster), attach_reader(&cluster));
+    [&writer, &space].iter().for_each(|it| it.set_timeout(Duration::from_secs(60)));
     let fill = |value| {
         let write = |section: &mut Section| {
             (0..HOMES.into()).try_for_each(|home| put(section, at(home * STRIPE), value))
         };
-        space.run(write).unwrap()
+        writer.run(write).unwrap()
     };
     let (dir, snapshot) = (cluster.dir(0), cluster.folder().join("snapshot"));
     fill(1);
@@ -28,6 +31,7 @@ fn go_back_after<T>(look: impl FnOnce(&Space) -> T) -> (Cluster, Space, T) {
     cluster.start_all();
     fill(2);
     let seen = look(&space);
+    drop(writer);
     cluster.stop(0);
     std::fs::remove_dir_all(&dir).unwrap();
     std::fs::rename(snapshot, dir).unwrap();
@@ -42,11 +46,21 @@ fn nothing_that_was_cached_outlasts_the_nodes_going_back() {
     let cache_some = |space: &Space| {
         (0..20).for_each(|_| assert_eq!(space.run_read_only(|it| words(it, 0..2)), Ok(vec![2; 2])));
     };
-    let (_cluster, space, ()) = go_back_after(cache_some);
+    let (_cluster, space, ()) = go_back_after(attach, cache_some);
     for _ in 0..3 {
         assert_eq!(space.run_read_only(|section| words(section, 0..HOMES)), Ok(vec![1; 4]));
         assert_eq!(space.run(|section| words(section, 0..HOMES)), Ok(vec![1; 4]));
     }
+}
+
+/// The root does not start above the times of a read-only key, so its stamps pass through the cached pages' spans again.
+#[test]
+fn nor_does_what_was_cached_for_stamps_that_recur() {
+    let cache_some = |space: &Space| {
+        (0..300).for_each(|_| assert_eq!(space.run_read_only(|it| words(it, 0..2)), Ok(vec![2; 2])));
+    };
+    let (_cluster, space, ()) = go_back_after(readers::attach_read_only, cache_some);
+    (0..300).for_each(|_| assert_eq!(space.run_read_only(|it| words(it, 0..HOMES)), Ok(vec![1; 4])));
 }
 
 #[test]
@@ -56,7 +70,7 @@ fn nor_does_a_snapshot() {
         assert_eq!(snapshot.run(|section| words(section, 0..2)), Ok(vec![2; 2]));
         snapshot
     };
-    let (_cluster, _space, snapshot) = go_back_after(read_some);
+    let (_cluster, _space, snapshot) = go_back_after(attach, read_some);
     let seen = snapshot.run(|section| words(section, 0..HOMES));
     holdfast_known::known_race("go-back-attached", "two histories", || {
         assert!(seen.is_err() || seen == Ok(vec![2; 4]), "it has read two histories: {seen:?}")

@@ -25,7 +25,7 @@ fn rewrite(space: &Space, byte: u8) {
     (0..TABLE_MIBS).for_each(|nth| run_apart(space, |section| section.write(at(nth * MIB), &bytes)).unwrap());
 }
 
-fn attach_read_only(cluster: &Cluster) -> Space {
+pub fn attach_read_only(cluster: &Cluster) -> Space {
     let mut grant = std::process::Command::new(holdfast_testbed::binary());
     grant.current_dir(cluster.folder()).args([
         "grant",

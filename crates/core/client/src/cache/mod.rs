@@ -96,6 +96,11 @@ impl Cache {
         Vouched(self.vouched.load(Acquire)).voucher_for(time)
     }
 
+    /// No span that it holds reaches a later stamp.
+    pub(super) fn latest_vouched(&self) -> Time {
+        Vouched(self.vouched.load(Acquire)).stamp().unwrap_or(Time::ZERO)
+    }
+
     /// Call before the time is used. What has changed in memory gives way to any other.
     #[inline]
     pub(super) fn keep_voucher(&self, time: Time, voucher: Voucher) {
@@ -139,6 +144,10 @@ impl Cache {
             "two answers of a home contradict each other; dropping all that is cached of it"
         );
         self.change_home(home, HomeCache::reset);
+    }
+
+    pub(super) fn clear(&self) {
+        (0..self.homes.len() as HomeId).for_each(|home| self.change_home(home, HomeCache::reset));
     }
 
     /// Shows every version of a page with the span that the cache believes, for the simulator's oracle.
