@@ -15,9 +15,12 @@ Strays::Stray Strays::stored_here(Evidence evidence) {
   struct Walk {
     Stray stray;
     std::size_t depth;
-  } walk{{evidence, false, {}, {}}, 0};
+    hf_addr first_frame;
+  } walk{{evidence, false, {}, {}}, 0, first_frame_};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
+    // The callers' frames may not be fit to walk: a greenlet's first one leads into another's stack.
+    if (_Unwind_GetCFA(frame) > walk.first_frame) return _URC_END_OF_STACK;
     walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
     return walk.depth < walk.stray.calls.size() ? _URC_NO_REASON : _URC_END_OF_STACK;
   };

@@ -33,7 +33,7 @@ class Strays {
     Evidence evidence;
     // It may instead lead to one of the DroppedBlocks.
     bool is_dangling;
-    // The calls that led to the store, the innermost first.
+    // The calls that led from the body to the store, the innermost first.
     std::array<std::uintptr_t, 20> calls;
     // For its tags.
     holdfast_plain_pointer_row row;
@@ -56,7 +56,11 @@ class Strays {
 
   // Any of them may have been overwritten since.
   const OwnMap<Store, Stray> &all() const { return by_store_; }
-  void clear() { *this = {}; }
+  // The frames of the body lie below `first_frame`.
+  void begin_try(hf_addr first_frame) {
+    *this = {};
+    first_frame_ = first_frame;
+  }
 
  private:
   // A trace takes microseconds, and a sort of lists makes a stray for each move.
@@ -66,6 +70,7 @@ class Strays {
 
   OwnMap<Store, Stray> by_store_;
   std::size_t count_ = 0;
+  hf_addr first_frame_ = 0;
 };
 
 }  // namespace holdfast::plain

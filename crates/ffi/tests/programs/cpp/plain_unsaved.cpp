@@ -403,6 +403,28 @@ static void a_new_blocks_address_in_a_structs_array() {
   CHECK(!refuses([&](char *made) { kept.emplace_back(made), assign(words, AddressWords{{1, at(made)}}); }));
 }
 
+// Its frame leads an unwinder astray, as a greenlet's first one does.
+extern "C" void call_from_false_frame(void (*)());
+asm(R"(.pushsection .text
+.globl call_from_false_frame
+call_from_false_frame:
+  .cfi_startproc
+  push %rbp
+  xor %ebp, %ebp
+  .cfi_def_cfa %rbp, 16
+  call *%rdi
+  pop %rbp
+  ret
+  .cfi_endproc
+.popsection)");
+
+static void one_in_a_section_whose_callers_cannot_be_traced() {
+  call_from_false_frame([] {
+    Link *const link = in_space<Link>();
+    CHECK(is_refused("own memory", [=] { atomically([=] { link->to = &global; }); }));
+  });
+}
+
 // ---- Known issues. Each case demands a refusal or the right result. ----
 
 static void a_pointer_that_is_saved_as_bytes() {
@@ -463,4 +485,5 @@ MAIN(CASE(a_leaked_blocks_stale_address), CASE(a_pointer_that_is_saved_as_bytes)
      CASE(numbers_that_are_copied_are_not_taken_for_pointers), CASE(what_leaves_no_such_pointer_is_saved),
      CASE(one_in_a_class_with_padding_at_its_end), CASE(one_that_a_loop_copies), CASE(one_that_ranges_copy_copies),
      CASE(one_that_is_moved_or_wrapped), CASE(unused_bytes_are_not_taken_for_pointers),
+     CASE(one_in_a_section_whose_callers_cannot_be_traced),
      CASE(one_far_into_arrays_within_arrays), CASE(one_between_the_fields_of_a_packed_class))

@@ -189,6 +189,7 @@ fn a_pointer_to_the_processs_own_memory_is_not_saved() {
         run(cluster, &binary, &["unused_bytes_are_not_taken_for_pointers"]);
         run(cluster, &binary, &["a_new_blocks_address_in_a_structs_array"]);
         run(cluster, &binary, &["what_leaves_no_such_pointer_is_saved"]);
+        run(cluster, &binary, &["one_in_a_section_whose_callers_cannot_be_traced"]);
     });
 }
 
