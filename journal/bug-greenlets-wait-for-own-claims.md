@@ -8,6 +8,6 @@
 
 **Fix.** Python's tries hold a blocking section.
 
-**Cost.** Each step of a writing section looks at its thread's other retries. It was not timed.
+**Cost.** Each step of a writing section looks at its thread's other retries. It was not timed. And [one greenlet can now starve another](bug-greenlet-starves.md).
 
 **Test.** `test_greenlets_do_not_wait_for_each_others_claims`.

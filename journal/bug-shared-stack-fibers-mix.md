@@ -7,10 +7,10 @@
 **Cause.** Fibers were told apart by their stacks' addresses. Greenlets copy their stacks in and out at the same addresses, so the second body seemed to lie within the first.
 
 **Fix.** Each `Using` holds a number of its own, which is swapped with the stack. A scope counts as the caller's only if that number is in its place, [in the frame that held it](bug-greenlets-still-mix.md).
-A greenlet that was started inside another's section really does lie within it, but the outer one may go on first. So each access in an inner scope checks that the return addresses up to the oldest scope are still there, and walks its stack if not.
+A greenlet may still seem to lie within another, which may go on first. So each access in an inner scope checks that the return addresses up to the oldest scope are still there, and walks its stack if not.
 
 **What failed.** At first that check looked only at the number. A large frame of the outer greenlet can cover it and leave it unwritten, and then half a transfer was committed again.
-By reasoning, the return addresses could survive too, if the indirect call that started the inner greenlet goes on to a function that writes to none of them. That was not staged.
+That was a greenlet started inside another's section. [Walks now end at a greenlet's start](bug-stack-walk-crashes-greenlets.md), so it no longer seems to lie within it.
 
 **Cost.** An access in an inner section took 14 to 18 ns, against 8 to 9 in an outer one, and takes more for each frame between the two.
 

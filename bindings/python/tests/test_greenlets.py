@@ -72,21 +72,44 @@ def test_so_does_one_that_has_started_another_within_its_section(transfer: Trans
     assert is_saved and inner_is_saved
 
 
+@pytest.mark.parametrize("entry", ["transfer", "nest"])
+def test_a_greenlet_outlasts_the_frames_that_started_it(transfer: Transfer, entry: str) -> None:
+    hub = getcurrent()
+
+    def work() -> bool:
+        hub.switch()
+        return transfer(hub.switch, True, False, entry)
+
+    waiting = [greenlet(work) for _ in range(2)]
+    for turn in waiting:
+        deeper(8, turn.switch)
+    while waiting := [it for it in waiting if not it.dead]:
+        for turn in waiting:
+            transfer(lambda: None, False, False, "scribble")
+            assert turn.switch() or not turn.dead
+
+
 class Tally(Struct):
     count: i64
 
 
-def test_greenlets_do_not_wait_for_each_others_claims(space: Space, name: str) -> None:
+@pytest.fixture
+def increase(space: Space, name: str) -> Callable[[], None]:
+    """Its body switches to the test's greenlet between its read and its write."""
     hub = getcurrent()
 
-    def increase(section: Section) -> None:
+    def body(section: Section) -> None:
         tally = section.root(name)
         count = tally.count
         hub.switch()
         tally.count = count + 1
 
     space.run(lambda section: section.set_root(name, section.new(Tally)))
-    waiting = [greenlet(partial(space.run, increase)) for _ in range(12)]
+    return partial(space.run, body)
+
+
+def test_greenlets_do_not_wait_for_each_others_claims(space: Space, name: str, increase: Callable[[], None]) -> None:
+    waiting = [greenlet(increase) for _ in range(12)]
     # Each claim that has to lapse takes twice as long as the one before, which makes minutes in all.
     deadline = time.monotonic() + 40
     while waiting := [it for it in waiting if not it.dead]:
@@ -94,3 +117,18 @@ def test_greenlets_do_not_wait_for_each_others_claims(space: Space, name: str) -
             turn.switch()
             assert time.monotonic() < deadline
     assert space.run(lambda section: section.root(name).count) == 12
+
+
+@pytest.mark.xfail(strict=True, reason="greenlet-starves: a thread's newest try goes ahead of its older ones")
+def test_nor_does_one_keep_losing_to_another(increase: Callable[[], None]) -> None:
+    # The steady one may lose a try for another reason, and so let the other in by chance.
+    for _ in range(20):
+        steady, once = greenlet(lambda: [increase() for _ in range(40)]), greenlet(increase)
+        turns = 0
+        while not once.dead:
+            steady.switch()
+            once.switch()
+            turns += 1
+        while not steady.dead:
+            steady.switch()
+        assert turns < 30

@@ -7,7 +7,7 @@
 //! thread's variable while a fiber moves to another thread.
 
 use std::cell::{Cell, LazyCell};
-use std::ffi::{c_int, c_void};
+use std::ffi::c_void;
 use std::mem::ManuallyDrop;
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -51,8 +51,8 @@ struct Scope {
     stack_end: Option<usize>,
     /// The frame that holds it, unless it lies off the stack.
     owner: Option<Frame>,
-    /// Its mark, and the return addresses from there up to the oldest scope. A greenlet seems to lie within the one that started
-    /// it. If that one goes on first, its next call changes one of these.
+    /// Its mark, and the return addresses from there up to the oldest scope. A greenlet may seem to lie within another, by a mark that
+    /// it has not written over. If that one goes on first, its next call changes one of these.
     trail: Option<Arc<[Mark]>>,
 }
 
@@ -73,30 +73,15 @@ struct Stack {
     end: usize,
 }
 
-unsafe extern "C" {
-    fn _Unwind_Backtrace(
-        visit: extern "C" fn(*mut c_void, *mut c_void) -> c_int,
-        stack: *mut c_void,
-    ) -> c_int;
-    fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
-    fn _Unwind_GetIP(frame: *mut c_void) -> usize;
-}
-
 impl Stack {
     #[cold]
     fn walk() -> Stack {
-        extern "C" fn visit(frame: *mut c_void, stack: *mut c_void) -> c_int {
-            // SAFETY: the unwinder passes a live frame, and the stack that it was given.
-            let (stack, end, next) =
-                unsafe { (&mut *stack.cast::<Stack>(), _Unwind_GetCFA(frame), _Unwind_GetIP(frame)) };
-            stack.frames.push(Frame { end, return_address: next });
-            stack.end = end;
-            0
-        }
-        let mut stack = Stack { frames: Vec::with_capacity(32), end: 0 };
-        // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
-        unsafe { _Unwind_Backtrace(visit, (&raw mut stack).cast()) };
-        stack
+        let mut frames = Vec::with_capacity(32);
+        holdfast::walk_callers(&mut |end, return_address| {
+            frames.push(Frame { end, return_address });
+            true
+        });
+        Stack { end: frames.last().map_or(0, |it| it.end), frames }
     }
 
     /// The start of the frame that holds this mark, and that frame.

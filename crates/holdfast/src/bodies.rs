@@ -7,13 +7,12 @@
 
 use std::backtrace::Backtrace;
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 
 use crate::stack::ThreadStack;
-use crate::{Process, unsure_memory};
+use crate::{Process, unsure_memory, walk_callers};
 
 thread_local! {
     /// How many bodies have begun on this thread and not returned, and in which process. A forked child is in none of its parent's.
@@ -75,7 +74,8 @@ pub fn is_in_body() -> bool {
 /// as well have run that, so it is no part of the body. Only the callers' names show it, so in a stripped program this is false.
 #[cold]
 pub(crate) fn is_in_pools_job() -> bool {
-    shows_pools_job(&Backtrace::force_capture().to_string())
+    // A `Backtrace` would not end at the start of a greenlet.
+    !walk_callers(&mut |_, _| true) && shows_pools_job(&Backtrace::force_capture().to_string())
 }
 
 /// With line tables alone a function's name has no path, and the next line, which has its file, tells its crate.
@@ -93,45 +93,23 @@ fn shows_pools_job(callers: &str) -> bool {
 }
 
 unsafe extern "C" {
-    fn _Unwind_Backtrace(
-        visit: extern "C" fn(*mut c_void, &mut Search) -> c_int,
-        search: &mut Search,
-    ) -> c_int;
-    fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
-    fn _Unwind_GetIP(frame: *mut c_void) -> usize;
     /// The start of the function that holds the byte before this address, or 0 if that has no unwind table.
     safe fn _Unwind_FindEnclosingFunction(return_address: usize) -> usize;
 }
 
-#[repr(C)]
-struct Search {
-    has_found_body: bool,
-    last_return_address: usize,
-    /// The stack pointer of the last frame.
-    last_frame: usize,
-}
-
-extern "C" fn visit(frame: *mut c_void, search: &mut Search) -> c_int {
-    // SAFETY: the unwinder passes a live frame.
-    (search.last_return_address, search.last_frame) =
-        unsafe { (_Unwind_GetIP(frame), _Unwind_GetCFA(frame)) };
-    search.has_found_body =
-        _Unwind_FindEnclosingFunction(search.last_return_address) == as_body as *const () as usize;
-    // Anything but zero ends the walk.
-    search.has_found_body.into()
-}
-
 #[cold]
 fn search_stack() -> bool {
-    let mut search = Search { has_found_body: false, last_return_address: 0, last_frame: 0 };
-    // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
-    unsafe { _Unwind_Backtrace(visit, &mut search) };
+    let (mut has_found_body, mut last, mut last_frame) = (false, 0, 0);
+    let is_greenlet = walk_callers(&mut |frame, return_address| {
+        (last, last_frame) = (return_address, frame);
+        has_found_body = _Unwind_FindEnclosingFunction(last) == as_body as *const () as usize;
+        !has_found_body
+    });
     // A thread's first frame returns nowhere, and that of `makecontext` to the first byte of a function.
-    let last = search.last_return_address;
-    let saw_all_frames = last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
+    let saw_all_frames = is_greenlet || last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
     // Otherwise it has met the start of another kind of fiber, or code that was compiled without unwind tables.
-    let has_mark = |stack: ThreadStack| stack.is_in_use() && may_hold_mark(search.last_frame..stack.end());
-    search.has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(has_mark)
+    let has_mark = |stack: ThreadStack| stack.is_in_use() && may_hold_mark(last_frame..stack.end());
+    has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(has_mark)
 }
 
 /// Memory that cannot be read may.

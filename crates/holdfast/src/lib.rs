@@ -11,6 +11,7 @@ pub mod backup;
 mod bell;
 mod bodies;
 mod build_id;
+mod callers;
 mod chance;
 pub mod collections;
 mod error;
@@ -34,6 +35,8 @@ pub use bytemuck;
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 #[doc(hidden)]
 pub use bodies::{as_body, is_in_body, run_as_body};
+#[doc(hidden)]
+pub use callers::walk_callers;
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use exits::{has_been_executor, note_exit, watch_main_thread};

@@ -58,3 +58,24 @@ __attribute__((always_inline)) inline bool move_ten_beside(void (*pause)(), bool
 extern "C" bool transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1>(pause, has_body, goes_deep); }
 extern "C" bool wide_transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1 << 15>(pause, has_body, goes_deep); }
 extern "C" bool wider_transfer(void (*pause)(), bool has_body, bool goes_deep) { return move_ten_beside<1 << 16>(pause, has_body, goes_deep); }
+
+// Returns whether a writing section was refused inside a body.
+extern "C" bool nest(void (*pause)(), bool, bool) {
+  return space->run([=](Section &) {
+    pause();
+    space->run_read_only([](Section &) {});
+    try {
+      return space->run([](Section &) { return false; });
+    } catch (const holdfast::Invalid &) {
+      return true;
+    }
+  });
+}
+
+// Writes a number that is no address all over the stack below its caller.
+extern "C" bool scribble(void (*pause)(), bool, bool) {
+  volatile char frame[1 << 16];
+  for (volatile char &byte : frame) byte = 1;
+  pause();
+  return frame[0];
+}
