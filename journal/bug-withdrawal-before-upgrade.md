@@ -16,4 +16,7 @@ The directory's note is written for a change alone. A restart waits for the note
 
 **What is left.** 0.2.0 itself records nothing. If neither the copy's node nor the one that missed the withdrawal has joined the root under this release, they are like machines that [went back with their markers](limits-reviewed.md). `trust-disks off` has not returned in that case, since it waits for every replica.
 
+**Ruled out.** After going back, 0.2.0 rewrites a root member's marker without the withdrawal, and the next upgrade might start from the copy. That was staged with five nodes and with three, and lost nothing.
+A node runs its homes only once the root has registered it, and it then knows the setting. In the root, 0.2.0 rewrites the marker only after a majority of the others has registered that node, and those have the withdrawal.
+
 **Tests.** `trust::nor_does_one_whose_node_was_upgraded_since`, `nor_does_one_whose_node_has_seen_neither_the_promise_nor_its_withdrawal`, and both tries of the case `withdrawal-before-upgrade`.

@@ -18,14 +18,19 @@ use holdfast_wire::{GroupId, Message, Peer, Role, Time};
 use crate::absentees::put_disk;
 use crate::stage::*;
 
+fn join_reader(world: &mut World) -> Peer {
+    let reader = world.attach_with_key(Role::ReadOnly);
+    world.perform(reader, async |program| load::join(&program).await);
+    reader
+}
+
 /// Returns a writer, and a program with a read-only key.
 fn stage_forger(cells: u32) -> (World, Peer, Peer) {
     let mut setup = Setup::new(6, 2, 3);
     setup.layout.cells = cells;
     let (mut world, writer, other) = stage_with(setup);
     world.kill(other, Death::Killed);
-    let forger = world.attach_with_key(Role::ReadOnly);
-    world.perform(forger, async |program| load::join(&program).await);
+    let forger = join_reader(&mut world);
     write(&mut world, writer, X, 1);
     world.dismiss_oracle();
     (world, writer, forger)
@@ -150,8 +155,7 @@ fn no_home_epoch_or_view_that_never_was_harms_a_node() {
 fn no_beat_or_farewell_in_another_readers_name_ends_its_epoch() {
     for cells in [0, 2] {
         let (mut world, _, forger) = stage_forger(cells);
-        let reader = world.attach_with_key(Role::ReadOnly);
-        world.perform(reader, async |program| load::join(&program).await);
+        let reader = join_reader(&mut world);
         world.run_for(SECOND);
         let epoch = world.epoch_of(reader).unwrap();
         let beat =
@@ -168,8 +172,7 @@ fn no_beat_or_farewell_in_another_readers_name_ends_its_epoch() {
 fn only_its_own_secret_gives_a_readers_epoch_to_another_key() {
     for cells in [0, 2] {
         let (mut world, writer, forger) = stage_forger(cells);
-        let reader = world.attach_with_key(Role::ReadOnly);
-        world.perform(reader, async |program| load::join(&program).await);
+        let reader = join_reader(&mut world);
         let epoch = world.epoch_of(reader).unwrap();
         let holder = |world: &World, epoch| process_of(world.view().unwrap().computes[&epoch].peer);
         let show = |world: &mut World, from, epoch, secret| {
