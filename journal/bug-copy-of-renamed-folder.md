@@ -7,13 +7,15 @@
 
 **Cause.** The original was looked for only at the path of its last start. With nothing there, the copy passed for a move.
 
-**Fix.** The original is also looked for by its inode and time of birth, beside that path and beside the copy. And a move within one file system keeps the inode, so `up` takes any other folder at a new path there for a copy.
+**Fix.** The original is also looked for by its inode and time of birth, beside that path and beside the copy. And a move within one mount keeps the inode, so `up` takes any other folder at a new path there for a copy.
 
-**Cost.** After `cp -a a b; rm -r a`, keys that were kept outside the folder no longer open `b`.
+**Cost.** After `cp -a a b; rm -r a`, keys that were kept outside the folder no longer open `b`. Nor do they after a move that the system can only make by copying although it stays in one mount, as between two project quotas.
 
-**What cannot be told.** If the original was moved far away, a copy on another file system, or at its former path, is just what a move or a restore leaves. It keeps the keys. Under `run --disks`, the first of the two to run has the disks and the other is refused, so nothing is lost.
+**A first fix** went by the device of the nearest folder above the old path. Another model showed that a move between two bind mounts, or off a disk that was then unmounted, lost the keys, and so did a restore beside its original (`mv-loses-keys`). The mount is now recorded, and a folder at the original's path takes its place.
 
-**Tests.** `a_copy_of_a_renamed_folder_gets_keys_of_its_own`, and `so_does_a_copy_of_a_renamed_folder`.
+**What cannot be told.** A copy at the original's former path, or one on another mount whose original was moved far away, is just what a move or a restore leaves. It keeps the keys. Under `run --disks`, the first of the two to run has the disks and the other is refused, so nothing is lost.
+
+**Tests.** `a_copy_of_a_renamed_folder_gets_keys_of_its_own`, `so_does_a_copy_of_a_renamed_folder`, `a_folder_that_is_put_back_beside_its_original_keeps_its_keys`, and the case `mv-loses-keys`.
 
 ## A folder that is deleted under `up`
 **How it showed.** The old `up` started the nodes of a new cluster in a folder of the same name, also after `down` had stopped that.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
 /// The folder that last ran a cluster's nodes.
@@ -17,6 +18,9 @@ pub struct Owner {
     inode: Option<u64>,
     #[serde(default)]
     born: Option<SystemTime>,
+    /// Its device, and the number of its mount. A move keeps the folder only within one mount.
+    #[serde(default)]
+    mount: Option<(u64, u64)>,
 }
 
 /// What a folder is to an [`Owner`].
@@ -33,7 +37,16 @@ pub enum Relation {
 impl Owner {
     pub fn of(dir: &Path) -> io::Result<Owner> {
         let found = fs::metadata(dir)?;
-        Ok(Owner { path: fs::canonicalize(dir)?, inode: Some(found.ino()), born: found.created().ok() })
+        let more = statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID).ok();
+        let mount = more
+            .filter(|it| it.stx_mask & StatxFlags::MNT_ID.bits() != 0)
+            .map(|it| (found.dev(), it.stx_mnt_id));
+        Ok(Owner {
+            path: fs::canonicalize(dir)?,
+            inode: Some(found.ino()),
+            born: found.created().ok(),
+            mount,
+        })
     }
 
     fn may_be(&self, found: &Owner) -> bool {
@@ -41,10 +54,11 @@ impl Owner {
             && self.born.zip(found.born).is_none_or(|(then, now)| then == now)
     }
 
-    /// Where the original of `copy` is. If it was renamed, it is found beside its former name or beside the copy.
+    /// Where the original of `copy` is. If it was renamed, it is found beside its former name or beside the copy. But a folder at
+    /// its very path has been put back to take its place.
     pub fn present_path(&self, copy: &Path) -> PathBuf {
         let is_at = |path: &Path| Owner::of(path).is_ok_and(|it| self.may_be(&it));
-        if is_at(copy) || is_at(&self.path) {
+        if is_at(copy) || is_at(&self.path) || fs::canonicalize(copy).is_ok_and(|it| it == self.path) {
             return self.path.clone();
         }
         let parents = self.path.parent().map(Path::to_owned).into_iter().chain([copy.join("..")]);
@@ -54,11 +68,10 @@ impl Owner {
         renamed.and_then(|it| fs::canonicalize(it).ok()).unwrap_or_else(|| self.path.clone())
     }
 
-    /// Whether `dir` is another folder, at another place in the owner's file system. A move there would have kept the folder.
+    /// Whether `dir` is another folder, at another place in the owner's mount. A move there would have kept the folder.
     pub fn was_not_moved_to(&self, dir: &Path) -> io::Result<bool> {
-        let (here, device) = (Owner::of(dir)?, fs::metadata(dir)?.dev());
-        let above = self.path.ancestors().skip(1).find_map(|it| fs::metadata(it).ok());
-        Ok(!self.may_be(&here) && here.path != self.path && above.is_some_and(|it| it.dev() == device))
+        let here = Owner::of(dir)?;
+        Ok(!self.may_be(&here) && here.path != self.path && self.mount.is_some() && self.mount == here.mount)
     }
 
     pub fn relation(&self, dir: &Path, has_the_cluster: impl Fn(&Path) -> bool) -> io::Result<Relation> {

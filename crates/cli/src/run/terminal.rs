@@ -24,7 +24,7 @@ use crate::folder::TICK;
 const F_SETSIG: i32 = 10;
 
 /// Whether a copy has read from the terminal. The system says that somebody has, but not who.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HasRead {
     No,
     /// It may as well have been the shell, or the system says nothing.
@@ -35,10 +35,10 @@ pub enum HasRead {
 
 pub struct Reads {
     events: OwnedFd,
-    /// At the last look.
-    was_in_foreground: bool,
-    /// Since then. So the shell may have had the terminal for a while, or the run.
+    /// Since the last look. So the shell may have had the terminal for a while, or the run.
     was_continued: Arc<AtomicBool>,
+    /// What a read would have meant at the last look.
+    reader: HasRead,
     seen: HasRead,
 }
 
@@ -48,25 +48,29 @@ impl Reads {
         let events = watch_reads(&stdin()).ok()?;
         let was_continued = Arc::<AtomicBool>::default();
         signal_hook::flag::register(SIGCONT, was_continued.clone()).ok()?;
-        Some(Reads { events, was_in_foreground: is_in_foreground(), was_continued, seen: HasRead::No })
+        let reader = if is_in_foreground() { HasRead::Likely } else { HasRead::No };
+        Some(Reads { events, was_continued, reader, seen: HasRead::No })
     }
 
-    /// Call it often, since it tells the reader by who has had the terminal since the last call.
+    /// Call it often. A shell takes the terminal back only from a run that is stopped. Otherwise it went to a group of the copy's.
     pub fn look(&mut self) -> HasRead {
+        let has_terminal = is_in_foreground();
+        let was_continued = self.was_continued.swap(false, Ordering::Relaxed);
         let mut buffer = [MaybeUninit::uninit(); 512];
-        let before = (is_in_foreground(), self.was_continued.swap(false, Ordering::Relaxed));
         let mut events = inotify::Reader::new(&self.events, &mut buffer);
         // The terminal's end is an event too.
         let was_read = events.next().is_ok_and(|it| it.events().contains(ReadFlags::ACCESS));
-        let in_foreground =
-            [std::mem::replace(&mut self.was_in_foreground, before.0), before.0, is_in_foreground()];
-        let reader = match (in_foreground, before.1 || self.was_continued.load(Ordering::Relaxed)) {
-            ([false, false, false], false) => HasRead::No,
-            ([true, true, true], false) => HasRead::Likely,
-            _ => HasRead::Perhaps,
-        };
-        if was_read && reader > self.seen {
-            self.seen = reader;
+        if was_continued
+            || self.was_continued.load(Ordering::Relaxed)
+            || self.reader == HasRead::No && is_in_foreground()
+        {
+            self.reader = HasRead::Perhaps;
+        }
+        if was_read {
+            self.seen = self.seen.max(self.reader);
+        }
+        if has_terminal {
+            self.reader = HasRead::Likely;
         }
         self.seen
     }
@@ -76,9 +80,11 @@ impl Reads {
 /// is killed before its read returns.
 pub struct Trap {
     terminal: OwnedFd,
-    events: OwnedFd,
-    /// The copy has reached for the real terminal, which has stopped it.
-    was_stopped: AtomicBool,
+    /// The same again, with reads that do not wait. The copy's process group is its owner.
+    probe: OwnedFd,
+    /// None if the user may watch no more files. There is then no bait, and the copy is killed in its place.
+    events: Option<OwnedFd>,
+    has_killed: AtomicBool,
 }
 
 impl Trap {
@@ -90,19 +96,22 @@ impl Trap {
         let terminal = ioctl_tiocgptpeer(&keyboard, flags)?;
         let probe = ioctl_tiocgptpeer(&keyboard, flags)?;
         ioctl_fionbio(&probe, true)?;
-        let trap = Arc::new(Trap { events: watch_reads(&terminal)?, terminal, was_stopped: false.into() });
+        let trap =
+            Arc::new(Trap { events: watch_reads(&terminal).ok(), terminal, probe, has_killed: false.into() });
         let baited = trap.clone();
         // A read is seen only if it gets something, and a program may discard what was typed ahead.
         thread::spawn(move || {
+            let probe = &baited.probe;
             while !baited.is_sprung() {
                 // A read of nothing has to wait only for another read.
-                let is_awaited = || rustix::io::read(&probe, &mut [0u8; 0]) == Err(Errno::AGAIN);
-                match (is_owed || has_typing() || is_awaited(), ioctl_fionread(&probe) == Ok(0)) {
+                let is_awaited = || rustix::io::read(probe, &mut [0u8; 0]) == Err(Errno::AGAIN);
+                match (is_owed || has_typing() || is_awaited(), ioctl_fionread(probe) == Ok(0)) {
+                    (true, _) if baited.events.is_none() => baited.kill_if(|_| true),
                     (true, true) => _ = rustix::io::write(&keyboard, b"\n"),
-                    (false, false) => _ = tcflush(&probe, QueueSelector::IFlush),
+                    (false, false) => _ = tcflush(probe, QueueSelector::IFlush),
                     _ => {}
                 }
-                baited.kill_if_stopped();
+                baited.kill_if(is_stopped_by_terminal);
                 thread::sleep(TICK);
             }
             // A reader in another process group must not see an end of its input.
@@ -113,13 +122,18 @@ impl Trap {
 
     /// The command must lead a process group. That is in the background, but may write to the real terminal and set its modes.
     pub fn set_for(&self, command: &mut Command) -> io::Result<()> {
-        let events = self.events.as_raw_fd();
-        // SAFETY: the closure only makes system calls, on a file that is open until the exec.
+        let (probe, events) = (self.probe.as_raw_fd(), self.events.as_ref().map(AsRawFd::as_raw_fd));
+        // SAFETY: the closure only makes system calls, on files that are open until the exec.
         unsafe {
             command.stdin(self.terminal.try_clone()?).pre_exec(move || {
-                let is_set = libc::fcntl(events, libc::F_SETOWN, -libc::getpid()) == 0
-                    && libc::fcntl(events, F_SETSIG, libc::SIGKILL) == 0
-                    && libc::fcntl(events, libc::F_SETFL, libc::O_ASYNC) == 0
+                let own = |file| libc::fcntl(file, libc::F_SETOWN, -libc::getpid()) == 0;
+                let arm = |events| {
+                    own(events)
+                        && libc::fcntl(events, F_SETSIG, libc::SIGKILL) == 0
+                        && libc::fcntl(events, libc::F_SETFL, libc::O_ASYNC) == 0
+                };
+                let is_set = own(probe)
+                    && events.is_none_or(arm)
                     && libc::signal(SIGTTOU, libc::SIG_IGN) != libc::SIG_ERR;
                 if is_set { Ok(()) } else { Err(io::Error::last_os_error()) }
             })
@@ -127,22 +141,27 @@ impl Trap {
         Ok(())
     }
 
-    /// No shell knows of the copy's group, so nobody would continue it.
-    fn kill_if_stopped(&self) {
+    /// Does nothing while no copy runs.
+    fn kill_if(&self, is_due: impl Fn(Pid) -> bool) {
         // SAFETY: it only asks about an open file.
-        let owner = unsafe { libc::fcntl(self.events.as_raw_fd(), libc::F_GETOWN) };
-        let Some(group) = Pid::from_raw(-owner.min(0)) else { return };
-        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let stop = waitid(WaitId::Pid(group), options).ok().flatten().and_then(|it| it.stopping_signal());
-        if matches!(stop, Some(SIGTTIN | SIGTTOU)) {
-            self.was_stopped.store(true, Ordering::SeqCst);
+        let owner = unsafe { libc::fcntl(self.probe.as_raw_fd(), libc::F_GETOWN) };
+        if let Some(group) = Pid::from_raw(-owner.min(0)).filter(|&it| is_due(it)) {
+            self.has_killed.store(true, Ordering::SeqCst);
             let _ = kill_process_group(group, Signal::KILL);
         }
     }
 
     pub fn is_sprung(&self) -> bool {
-        ioctl_fionread(&self.events) != Ok(0) || self.was_stopped.load(Ordering::SeqCst)
+        self.events.as_ref().is_some_and(|it| ioctl_fionread(it) != Ok(0))
+            || self.has_killed.load(Ordering::SeqCst)
     }
+}
+
+/// The copy has reached for the real terminal. No shell knows of its group, so nobody would continue it.
+fn is_stopped_by_terminal(copy: Pid) -> bool {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let stop = waitid(WaitId::Pid(copy), options).ok().flatten().and_then(|it| it.stopping_signal());
+    matches!(stop, Some(SIGTTIN | SIGTTOU))
 }
 
 /// Whether the real terminal has something that a copy could read.

@@ -140,7 +140,6 @@ fn a_folder_that_is_renamed_while_it_is_up_is_still_told_from_its_copies() {
 fn a_copy_of_a_renamed_folder_gets_keys_of_its_own() {
     let renames = [
         ("mv first live; cp -a live copy", "live", "copy"),
-        ("mv first live; cp -a live first", "live", "first"),
         ("mkdir far; mv first far/live; cp -a far/live copy", "far/live", "copy"),
     ];
     for (renaming, original, copy) in renames {
@@ -156,6 +155,17 @@ fn a_copy_of_a_renamed_folder_gets_keys_of_its_own() {
         let (_original, _) = Background::start(folder, &format!("up --dir {original}"), "Ctrl-C");
         assert!(keys(original) == before, "{renaming}");
     }
+}
+
+#[test]
+fn a_folder_that_is_put_back_beside_its_original_keeps_its_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (_first, _) = Background::start(folder, "up --dir state --nodes 1", "Ctrl-C");
+    succeeds(folder, "down --dir state");
+    crate::run::shell(folder, "mv state aside; cp -a aside state");
+    let (_second, _) = Background::start(folder, "up --dir state", "Ctrl-C");
+    assert_eq!(count(&attach(&folder.join("aside")), 1), 1);
 }
 
 #[test]

@@ -120,9 +120,9 @@ fn a_copy_of_the_folder_leaves_the_originals_disks_alone() {
 
 #[test]
 fn so_does_a_copy_of_a_renamed_folder() {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, run) = start_counting("--disks disks");
     let folder = folder.path();
-    count_and_kill(folder, 1);
+    kill(run, folder);
     shell(folder, "mv state live; mkdir copy; cp -a live copy/state");
     assert_refused(&folder.join("copy"), "", "/live before that had saved");
     shell(folder, "mv live state");
