@@ -169,20 +169,20 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 
 **Open,** wholly or in part, and among the [known issues](../KNOWN_ISSUES.md):
 [16-MiB-refused](bug-16-MiB-refused.md), [all-known-nodes-gone](bug-all-known-nodes-gone.md), [arrow-installs-handler](bug-arrow-installs-handler.md),
-[attach-to-withdrawn-node](bug-attach-to-withdrawn-node.md), [backup-outrun](bug-backup-outrun.md), [call-sees-passing-zone](bug-call-sees-passing-zone.md),
-[calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md), [checking-mode-misses](bug-checking-mode-misses.md),
-[clock-jump-costs-try](bug-clock-jump-costs-try.md), [copies-fill-links](bug-copies-fill-links.md), [copy-gets-forgotten](bug-copy-gets-forgotten.md),
-[cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md), [destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md),
-[differing-leader-answers](bug-differing-leader-answers.md), [erratic-disks](bug-erratic-disks.md), [every-copy-is-old](bug-every-copy-is-old.md),
-[every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
+[attach-to-withdrawn-node](bug-attach-to-withdrawn-node.md), [backup-outrun](bug-backup-outrun.md), [call-refuses-other-fibers](bug-call-refuses-other-fibers.md),
+[call-sees-passing-zone](bug-call-sees-passing-zone.md), [calls-through-slow-cells](bug-calls-through-slow-cells.md), [caps-exceed-budget](bug-caps-exceed-budget.md),
+[checking-mode-misses](bug-checking-mode-misses.md), [clock-jump-costs-try](bug-clock-jump-costs-try.md), [copies-fill-links](bug-copies-fill-links.md),
+[copy-gets-forgotten](bug-copy-gets-forgotten.md), [cut-checkpoint-unused](bug-cut-checkpoint-unused.md), [dead-callers-results-stay](bug-dead-callers-results-stay.md),
+[destroyed-map-reads-empty](bug-destroyed-map-reads-empty.md), [differing-leader-answers](bug-differing-leader-answers.md), [erratic-disks](bug-erratic-disks.md),
+[every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
 [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md),
 [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md),
 [first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md),
-[half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md), [huge-block-in-doubt](bug-huge-block-in-doubt.md),
-[id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md), [large-entry-stalls-node](bug-large-entry-stalls-node.md),
-[large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md), [late-leader-has-no-heir](bug-late-leader-has-no-heir.md),
-[late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md), [limping-program-starves](bug-limping-program-starves.md),
-[limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md), [load-step-passes-timeout](bug-load-step-passes-timeout.md),
+[greenlet-starves](bug-greenlet-starves.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
+[huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md),
+[large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
+[late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
+[limping-program-starves](bug-limping-program-starves.md), [limping-seeds](bug-limping-seeds.md), [load-causes-failover](bug-load-causes-failover.md),
 [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [missed-revocation](bug-missed-revocation.md),
@@ -193,17 +193,18 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
 [polled-typing-is-missed](bug-polled-typing-is-missed.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
 [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md),
-[repairs-raise-pairs](bug-repairs-raise-pairs.md), [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md),
-[second-restore-is-lost](bug-second-restore-is-lost.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
-[stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
-[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md),
-[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md),
-[typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md), [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md),
-[undeclared-state](bug-undeclared-state.md), [unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md),
-[unseen-layout-change](bug-unseen-layout-change.md), [up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md),
-[versions-lost-at-restart](bug-versions-lost-at-restart.md), [very-late-machine-failover](bug-very-late-machine-failover.md).
+[pure-result-refused](bug-pure-result-refused.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md),
+[refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
+[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [second-restore-is-lost](bug-second-restore-is-lost.md),
+[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
+[slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stall-at-full-load](bug-stall-at-full-load.md),
+[stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md), [starved-reader-holds-writers](bug-starved-reader-holds-writers.md),
+[stolen-job-refused](bug-stolen-job-refused.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
+[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md),
+[unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
+[unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md),
+[up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
+[very-late-machine-failover](bug-very-late-machine-failover.md).
 
 **The others:**
 [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
@@ -254,8 +255,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
 [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
-[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-unrotates](bug-go-back-unrotates.md),
-[gone-from-the-line](bug-gone-from-the-line.md), [greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), [half-blind-write](bug-half-blind-write.md),
+[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-attached](bug-go-back-attached.md),
+[go-back-unrotates](bug-go-back-unrotates.md), [gone-from-the-line](bug-gone-from-the-line.md), [greenlets-still-mix](bug-greenlets-still-mix.md),
+[greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), [half-blind-write](bug-half-blind-write.md),
 [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md), [heap-using-not-found](bug-heap-using-not-found.md),
 [hedged-copies](bug-hedged-copies.md), [homes-never-age](bug-homes-never-age.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
 [hung-home-blocks-start](bug-hung-home-blocks-start.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md),
@@ -269,8 +271,8 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [library-replaced-before-define](bug-library-replaced-before-define.md),
 [library-waits-for-itself](bug-library-waits-for-itself.md), [listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md),
 [live-copy-put-back](bug-live-copy-put-back.md), [load-doubles-timeout](bug-load-doubles-timeout.md), [load-keeps-scratch](bug-load-keeps-scratch.md),
-[load-writes-destroyed-array](bug-load-writes-destroyed-array.md), [loads-hold-room](bug-loads-hold-room.md), [local-pointer](bug-local-pointer.md),
-[lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md),
+[load-step-passes-timeout](bug-load-step-passes-timeout.md), [load-writes-destroyed-array](bug-load-writes-destroyed-array.md), [loads-hold-room](bug-loads-hold-room.md),
+[local-pointer](bug-local-pointer.md), [lone-home-old-disk-locks](bug-lone-home-old-disk-locks.md), [lone-node-not-restarted](bug-lone-node-not-restarted.md),
 [long-readers-stop-counters](bug-long-readers-stop-counters.md), [loop-becomes-memcpy](bug-loop-becomes-memcpy.md), [loose-entries-term-reused](bug-loose-entries-term-reused.md),
 [lost-after-put-back](bug-lost-after-put-back.md), [lost-checkpoint-drops-dispute](bug-lost-checkpoint-drops-dispute.md), [lost-greeting](bug-lost-greeting.md),
 [lost-home-allocs](bug-lost-home-allocs.md), [lost-home-says-unchanged](bug-lost-home-says-unchanged.md), [lost-log-costs-right-side](bug-lost-log-costs-right-side.md),
@@ -323,16 +325,18 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [slow-elections](bug-slow-elections.md), [slow-in-full-memory](bug-slow-in-full-memory.md), [slow-procedure](bug-slow-procedure.md),
 [slurm-restart-drops-copy](bug-slurm-restart-drops-copy.md), [small-homes-move-slowly](bug-small-homes-move-slowly.md),
 [small-load-needs-all-homes](bug-small-load-needs-all-homes.md), [spoilt-entry-on-disk](bug-spoilt-entry-on-disk.md), [spoilt-entry-outvotes](bug-spoilt-entry-outvotes.md),
-[stable-sort-dangles](bug-stable-sort-dangles.md), [staging-hangs-on-placement](bug-staging-hangs-on-placement.md),
-[stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md), [stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md),
-[stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md), [stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md),
-[stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md), [stamps-run-out](bug-stamps-run-out.md),
-[start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md), [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md),
-[started-elsewhere](bug-started-elsewhere.md), [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
+[stable-sort-dangles](bug-stable-sort-dangles.md), [stack-walk-crashes-greenlets](bug-stack-walk-crashes-greenlets.md),
+[staging-hangs-on-placement](bug-staging-hangs-on-placement.md), [stale-dispute-crawls-within-log](bug-stale-dispute-crawls-within-log.md),
+[stale-dispute-repair-crawls](bug-stale-dispute-repair-crawls.md), [stale-dispute-stalls-repair](bug-stale-dispute-stalls-repair.md), [stale-end-record](bug-stale-end-record.md),
+[stale-manifest-on-full-fs](bug-stale-manifest-on-full-fs.md), [stale-null](bug-stale-null.md), [stall-passes-for-no-cluster](bug-stall-passes-for-no-cluster.md),
+[stamps-run-out](bug-stamps-run-out.md), [start-after-moves](bug-start-after-moves.md), [start-exceeds-memory](bug-start-exceeds-memory.md),
+[start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
+[steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
 [swept-source-seems-to-outlive](bug-swept-source-seems-to-outlive.md), [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md),
 [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
-[thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md), [torn-beside-unknown-end](bug-torn-beside-unknown-end.md),
+[thread-start-aborts](bug-thread-start-aborts.md), [throttled-leader-keeps-homes](bug-throttled-leader-keeps-homes.md), [torn-beside-damage](bug-torn-beside-damage.md),
+[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [trace-crashes-greenlets](bug-trace-crashes-greenlets.md), [trap-refuses-shell](bug-trap-refuses-shell.md),
 [trap-types-enter](bug-trap-types-enter.md), [trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md),
 [twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md),
 [two-blank-ends-advice](bug-two-blank-ends-advice.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md),
@@ -349,4 +353,4 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [wide-call-times-out](bug-wide-call-times-out.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md),
 [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [withdrawal-before-upgrade](bug-withdrawal-before-upgrade.md),
 [withdrawn-keys-return](bug-withdrawn-keys-return.md), [without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md),
-[writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[word-stops-short](bug-word-stops-short.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
