@@ -60,6 +60,12 @@ fn what_was_moved_in_before_an_exception_is_somewhere() {
     ] {
         known_issue("exception-drops-moved-data", "size() == 3", || run_limit(case));
     }
+    for case in [
+        "a_text_that_went_by_a_standard_parameter_is_somewhere",
+        "a_text_that_was_exchanged_and_converted_is_somewhere",
+    ] {
+        known_issue("exception-drops-moved-data", "is_text_somewhere", || run_limit(case));
+    }
 }
 
 #[test]

@@ -22,6 +22,23 @@ static void what_went_by_way_of_a_standard_variable_is_somewhere() {
   CHECK(local.size() + shared.copy().size() == 3);
 }
 
+template <class Store>
+static void check_text_is_somewhere(Store store) {
+  const Shared<holdfast::string> shared;
+  std::string local = name_of(4);
+  THROWS(std::exception, atomically([&] { store(*shared, std::move(local)), throw std::range_error("full"); }));
+  const bool is_text_somewhere = local == name_of(4) || shared.copy() == name_of(4);
+  CHECK(is_text_somewhere);
+}
+
+static void a_text_that_went_by_a_standard_parameter_is_somewhere() {
+  check_text_is_somewhere([](holdfast::string &to, std::string text) { to = std::move(text); });
+}
+
+static void a_text_that_was_exchanged_and_converted_is_somewhere() {
+  check_text_is_somewhere([](holdfast::string &to, std::string &&text) { to = holdfast::string(std::exchange(text, {})); });
+}
+
 HOLDFAST_PURE static std::vector<std::string> read_words() { return {"Albany", "Rye"}; }
 
 static void a_pure_functions_result_does_not_outlive_its_section() try {
@@ -72,5 +89,6 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
 }
 
 MAIN(CASE(what_went_by_way_of_a_standard_variable_is_somewhere), CASE(a_pure_functions_result_does_not_outlive_its_section),
+     CASE(a_text_that_went_by_a_standard_parameter_is_somewhere), CASE(a_text_that_was_exchanged_and_converted_is_somewhere),
      CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
      CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))
