@@ -69,3 +69,24 @@ In a recent section what is left is each page's first use: a look-up, and for `p
 - **Inlining plain loads in the two passes.** Those calls are the largest part of what is left.
 
 **The price in memory.** A reader's `p->` takes 4 KiB for each page that it touches, for 256 MiB at most. The undo log takes 10 KiB for each older local page that a try writes.
+
+## After the fixes of 0.3.0
+
+`bench/porting elements search` on 32 quiet cores, three runs each in turn, of 0.2.0 and `1c2b8f45`. An access through a `Ptr` now [finds its fiber's section](bug-fiber-writes-to-other-section.md), and a read-only `->` [keeps one address](bug-read-only-copy-moves.md). Their shares were not told apart.
+
+| ns for each access, before and after | `*p` | `p->` | plain |
+|---|---|---|---|
+| write once | 129 to 172; 136 to 144 | 189 to 282; 218 to 235 | 140 to 206; 142 to 194 |
+| increase once | 157 to 162; 166 to 184 | 180 to 239; 208 to 235 | 184 to 239; 194 to 235 |
+| read once, writing | 37 to 43; 41 to 49 | 58 to 70; 70 to 92 | 46 to 51; 40 to 49 |
+| read ten times, writing | 23 to 31; 26 to 33 | 10 to 14; 14 to 15 | 30 to 51; 28 to 30 |
+| read once, read-only | 7 to 9; 11 to 14 | 10 to 13; 16 to 17 | 8 to 13; 9 to 12 |
+| read ten times, read-only | 2.8 to 3.4; 6.5 to 10.5 | 2.7 to 3.1; 8.4 to 12 | 3.1 to 3.9; 3.1 to 5.4 |
+
+| a search against the local time, before and after | `Ptr` | plain |
+|---|---|---|
+| all of New York | 1.45 to 1.84; 2.44 to 2.53 | 2.28 to 2.61; 2.21 to 2.64 |
+| a tenth | 1.8 to 2.3; 3.0 to 4.3 | 2.7 to 4.4; 2.6 to 4.0 |
+| a hundredth | 4.2 to 7.1; 4.3 to 9.5 | 7.8 to 8.9; 5.2 to 8.0 |
+
+So a search by `Ptr` is no longer quicker than one by plain pointers.
