@@ -47,3 +47,4 @@ In 106 of 200 samples more than five threads were blocked, nearly all on that lo
 | `backup::a_bad_file_*` | Its one look fell into a handover of the root, two seconds after a restart. | It looks again if the root has no leader. |
 | `a_restore_that_gives_up_*` | A stepped restore was fenced. From reading: waking its 50 threads can take a step's whole millisecond, so the one that beats may never run. | A step lasts until each thread has had a turn. That was not enough beside 16 more tests and a build, so the second restore now runs freely, until the kernel stops it before its last step. |
 | a port in use, in `up::` | From reading: once most ports have been used, all who choose at one time have the same order. A slow one then took the port of a cluster that had come and gone since it read the book. | It reads that port's entry again once it has reserved it. |
+| `force::a_lost_home_*`, again | The product: [`force` refused in a handover of the root](bug-force-meets-handover.md). | It waits for the root. |

@@ -167,18 +167,23 @@ fn force_some(
 ) -> anyhow::Result<Option<GroupId>> {
     let layout = &cluster.layout;
     let has_root = |survey: &Survey| Status::new(layout, survey).root.leader.is_some();
-    let look =
-        |surveyor: &mut Surveyor| look_until(wait_for_root, has_root, || survey_all(args, cluster, surveyor));
     let named = args.homes.iter().map(|&home| GroupId::Home(home)).chain(args.root.then_some(GroupId::Root));
     let named: Vec<GroupId> = named.collect();
-    let mut survey = look(surveyor)?;
+    let mut survey = look_until(wait_for_root, has_root, || survey_all(args, cluster, surveyor))?;
     let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
         // A group that is without a leader for this long is not merely holding an election.
         thread::sleep(layout.timing.timers().probation);
         crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
-        survey = look(surveyor)?;
-        stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
+        let still_stuck =
+            |survey: &Survey| leaderless(layout, survey, |group| stuck.iter().any(|it| it.group == group));
+        // A root that is not about to be forced on may be in the middle of a handover.
+        let is_clear = |survey: &Survey| match still_stuck(survey).first() {
+            None => true,
+            Some(first) => has_root(survey) || first.group == GroupId::Root && wait_for_root.is_zero(),
+        };
+        survey = look_until(ELECTION_TIMEOUT, is_clear, || survey_all(args, cluster, surveyor))?;
+        stuck = still_stuck(&survey);
     }
     let mut salvaged = Box::new(survey.view.clone());
     salvaged.salvage(survey.statuses());
