@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::ensure;
 use holdfast_admin::local::{cluster_file_in, loopback};
 use holdfast_transport::{ClusterFile, split_address};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use crate::folder::{TICK, write_json};
 use crate::owner::{Owner, Relation, node_directories};
@@ -85,6 +87,19 @@ pub fn note_in_use(dir: &Path) {
 pub fn note_level(dir: &Path, level: u32) {
     if level > 1 {
         let _ = File::create(dir.join(MOVABLE_FILE));
+    }
+}
+
+/// Gives the files of nodes that have ended a time which they never had while those ran. Nodes write in place, and the second pass
+/// of a tool such as `rsync` skips a file whose size and second are as at the first.
+pub fn date_anew(dir: &Path) {
+    thread::sleep(Duration::from_secs(1) + TICK);
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    for files in node_directories(dir).unwrap_or_default().iter().flat_map(fs::read_dir) {
+        for file in files.flatten() {
+            let _ = utimensat(CWD, file.path(), &times, AtFlags::empty());
+        }
     }
 }
 

@@ -133,7 +133,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tend(&mut nodes, &mut dead, !args.no_restart);
     }
     nodes.kill_all();
-    copied::note_stopped(&name);
+    copied::date_anew(&handle.own_path());
+    if !handle.is_lost(&lock) {
+        copied::note_stopped(&handle.own_path());
+    }
     Ok(())
 }
 

@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -181,6 +182,24 @@ fn an_up_whose_folder_was_deleted_or_emptied_leaves_the_next_cluster_there_alone
         assert!(folder.join("state/node0/in-use").exists());
         assert_eq!(count(&attach(&folder.join("state")), 1), 1);
     }
+}
+
+/// `rsync` skips a file whose size and second are those that it has copied, and the nodes write in place.
+#[test]
+fn a_second_pass_over_a_stopped_folder_takes_no_file_for_unchanged() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (_up, _) = Background::start(folder, "up --dir . --nodes 1", "Ctrl-C");
+    count(&attach(folder), 1);
+    let look = || {
+        let files = fs::read_dir(folder.join("node0")).unwrap().flatten();
+        Vec::from_iter(files.filter_map(|it| Some((it.file_name(), it.metadata().ok()?.mtime()))))
+    };
+    let copied = look();
+    count(&attach(folder), 1);
+    succeeds(folder, "down --dir .");
+    let skipped = Vec::from_iter(look().into_iter().filter(|it| copied.contains(it)));
+    assert!(skipped.is_empty(), "{skipped:?}");
 }
 
 #[test]
