@@ -2,8 +2,13 @@
 #ifndef HOLDFAST_ERRORS_HPP
 #define HOLDFAST_ERRORS_HPP
 
+#include <cxxabi.h>
+
+#include <cstring>
+#include <exception>
 #include <stdexcept>
 #include <string>
+#include <typeinfo>
 
 #include "../holdfast.h"
 
@@ -57,6 +62,13 @@ namespace detail {
     case HF_EXPIRED: throw Expired(what);
     default: throw Invalid(what);
   }
+}
+
+// In a handler: whether Boost has thrown this to destroy a suspended fiber. If it is held back or replaced, the process crashes.
+inline bool is_destroying_fiber() {
+  if (!std::current_exception()) return false;
+  const char *const name = abi::__cxa_current_exception_type()->name();
+  return std::strcmp(name, "N5boost7context6detail13forced_unwindE") == 0 || std::strcmp(name, "N5boost10coroutines6detail13forced_unwindE") == 0;
 }
 
 }  // namespace detail

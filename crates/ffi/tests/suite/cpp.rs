@@ -137,6 +137,7 @@ fn each_fiber_follows_pointers_through_its_own_section() {
         run(&cluster, &binary, &["the_newer_of_two_kept_scopes_wins"]);
         run(&cluster, &binary, &["fibers_keep_their_sections_apart"]);
         run(&cluster, &binary, &["a_fiber_with_no_section_uses_its_threads"]);
+        run(&cluster, &binary, &["a_fiber_that_is_being_destroyed_runs_no_further_try"]);
         known_issue("using-across-await", "is_in_own_section", || {
             run(&cluster, &binary, &["so_do_coroutines"]);
         });

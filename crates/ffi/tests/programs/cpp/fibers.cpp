@@ -145,6 +145,39 @@ static void the_newer_of_two_kept_scopes_wins() {
   CHECK(account->balance == 0);
 }
 
+// Boost throws these in a suspended fiber that is being destroyed.
+namespace boost::context::detail {
+struct forced_unwind {};
+}
+namespace boost::coroutines::detail {
+struct forced_unwind {};
+}
+
+template <class Thrown>
+static void check_tries_after_a_stale_read(bool runs_again) {
+  const Ptr<Account> account(fresh(HF_PAGE_SIZE));
+  int tries = 0;
+  // The pointer keeps the call in this thread.
+  const auto body = [account, count = &tries](Section &) {
+    const long balance = account->balance++;
+    if (++*count == 1) std::thread([=] { poke(account.addr(), balance + 100); }).join();
+    throw Thrown();
+  };
+  THROWS(Thrown, ours().run(body));
+  CHECK((tries > 1) == runs_again);
+  tries = 0;
+  THROWS(Thrown, ours().call(account, body));
+  CHECK((tries > 1) == runs_again);
+  ours().run([=](Section &) { CHECK(account->balance == 200); });
+}
+
+static void a_fiber_that_is_being_destroyed_runs_no_further_try() {
+  struct forced_unwind {};
+  check_tries_after_a_stale_read<forced_unwind>(true);
+  check_tries_after_a_stale_read<boost::context::detail::forced_unwind>(false);
+  check_tries_after_a_stale_read<boost::coroutines::detail::forced_unwind>(false);
+}
+
 struct Task {
   struct promise_type {
     Task get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
@@ -171,4 +204,5 @@ static void so_do_coroutines() {
 }
 
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
+     CASE(a_fiber_that_is_being_destroyed_runs_no_further_try),
      CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
