@@ -176,10 +176,14 @@ struct Rivals {
 // What has to be written out for each number of fields.
 template <std::size_t Count>
 struct Aggregate {
+  // Clang stops the build at a false condition that does not depend on T.
+  template <class T>
+  static constexpr bool is_of_none = Count == 0;
+
   template <class T, class... More>
-  static auto initialise() -> std::enable_if_t<Count == 0, std::void_t<decltype(T{std::declval<More>()...})>>;
+  static auto initialise() -> std::enable_if_t<is_of_none<T>, std::void_t<decltype(T{std::declval<More>()...})>>;
   template <class T, class... More>
-  static auto exceed() -> std::enable_if_t<Count == 0, decltype(Rivals<T>::choose({std::declval<More>()...}))>;
+  static auto exceed() -> std::enable_if_t<is_of_none<T>, decltype(Rivals<T>::choose({std::declval<More>()...}))>;
   template <class T, class Visitor>
   static constexpr auto use_HOLDFAST_FIELDS_if_this_fails(const T &, const Visitor &visitor) { return visitor(""); }
   template <class T>

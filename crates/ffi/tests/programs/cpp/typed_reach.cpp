@@ -101,6 +101,25 @@ static void a_last_array_goes_on_to_the_end_of_its_block() {
   CHECK(peek(truck.addr() + 56) == 7);
 }
 
+#define TEN(n) n##0, n##1, n##2, n##3, n##4, n##5, n##6, n##7, n##8, n##9
+struct OfHundred {
+  long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j);
+};
+struct OfMore {
+  long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j), TEN(k);
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<OfHundred> = true;
+template <>
+inline constexpr bool holdfast::allow_pointers<OfMore> = true;
+
+static void an_exempt_struct_may_have_any_number_of_fields() {
+  const Ptr<OfHundred> hundred(fresh(sizeof(OfHundred)));
+  const Ptr<OfMore> more(fresh(sizeof(OfMore)));
+  ours().run([=](Section &) { hundred->j9 = 1, more->k9 = 2; });
+  CHECK(peek(hundred.addr() + 8 * 99) == 1 && peek(more.addr() + 8 * 109) == 2);
+}
+
 static void an_array_of_one_may_be_just_that() {
   const Ptr<OfOne> all(fresh(50000 * sizeof(OfOne))), by_hand(HF_SPACE_BASE + hf_space_bytes(space) - sizeof(OfOne));
   ours().run([=](Section &) {
@@ -345,5 +364,5 @@ MAIN(CASE(the_first_element_meets_no_other), CASE(a_read_outside_an_object_is_ri
 #else
 MAIN(CASE(a_last_array_goes_on_to_the_end_of_its_block), CASE(an_array_of_one_may_be_just_that), CASE(a_base_may_be_cast_to_its_real_type),
      CASE(any_other_write_outside_an_object_is_refused), CASE(a_read_only_object_keeps_its_address), CASE(neighbours_may_lie_within_each_others_reach),
-     CASE(so_is_any_access_to_another_page), CASE(and_so_it_is_in_a_very_wide_section))
+     CASE(so_is_any_access_to_another_page), CASE(and_so_it_is_in_a_very_wide_section), CASE(an_exempt_struct_may_have_any_number_of_fields))
 #endif
