@@ -138,7 +138,7 @@ fn resize(
         survey.view.duty(*node) == Duty::Removed && joining.iter().any(|it| it.address == info.address)
     };
     let returning = Vec::from_iter((0..).zip(survey.view.nodes.iter()).filter(returns).map(|(node, _)| node));
-    if !returning.is_empty() && survey.view.level.written >= Level::SECOND {
+    if !returning.is_empty() && survey.view.level.required >= Level::SECOND {
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
         // No file has this before the nodes are back. Ours is ahead of the view if every directory was put back.
         file.ordered_at = file.ordered_at.max(survey.view.ordered_at) + 1;
@@ -213,7 +213,7 @@ fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -
     let removed =
         Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));
     let ordered_at = view.ordered_at.max(first_read.ordered_at);
-    let is_later = view.level.written >= Level::SECOND && ordered_at > file.ordered_at;
+    let is_later = view.level.required >= Level::SECOND && ordered_at > file.ordered_at;
     if is_later {
         file.ordered_at = ordered_at;
     }

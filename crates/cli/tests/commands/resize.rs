@@ -443,7 +443,7 @@ fn a_known_address_is_not_added_in_another_domain() {
 }
 
 /// Keeps the node from writing its note, until the folder that this returns is removed. A draft has that name for a moment.
-fn obstruct_note(cluster: &Cluster, node: u32) -> PathBuf {
+pub fn obstruct_note(cluster: &Cluster, node: u32) -> PathBuf {
     let obstacle = cluster.dir(node).join("note.new");
     eventually("no note is being written", || fs::create_dir(&obstacle).is_ok());
     obstacle

@@ -22,12 +22,13 @@ struct Granted {
 }
 
 impl Granted {
+    fn create(nodes: NodeId, homes: u32) -> Granted {
+        Granted { nodes: BTreeMap::new(), cluster: Cluster::create(nodes, homes, |_| {}) }
+    }
+
     fn start(nodes: NodeId, homes: u32) -> Granted {
-        let mut granted = Granted { nodes: BTreeMap::new(), cluster: Cluster::create(nodes, homes, |_| {}) };
-        for node in 0..nodes {
-            granted.grant_node(node);
-            granted.start_node(node);
-        }
+        let mut granted = Granted::create(nodes, homes);
+        (0..nodes).for_each(|node| granted.grant_and_start(node));
         granted.wait_healthy();
         granted
     }
@@ -68,6 +69,11 @@ impl Granted {
         self.grant(&format!("node --id {node}"), &format!("node{node}"))
     }
 
+    fn grant_and_start(&mut self, node: NodeId) {
+        self.grant_node(node);
+        self.start_node(node);
+    }
+
     fn start_node(&mut self, node: NodeId) {
         self.nodes.remove(&node);
         let log =
@@ -93,7 +99,7 @@ fn assert_denied<T>(result: Result<T, Error>, cause: &str) {
 
 #[test]
 fn a_grant_holds_no_secret_and_destroys_none() {
-    let granted = Granted { nodes: BTreeMap::new(), cluster: Cluster::create(3, 1, |_| {}) };
+    let granted = Granted::create(3, 1);
     let read = |name: &str| fs::read_to_string(granted.path(name)).unwrap();
     let operators = read("cluster");
     let secret = &operators.split_once("secret = \"").unwrap().1[..64];

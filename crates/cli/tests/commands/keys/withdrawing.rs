@@ -157,6 +157,25 @@ fn a_removed_machines_key_stays_barred_when_another_machine_takes_its_address() 
     assert_barred(&granted, 0);
 }
 
+/// The level is required by then, but is not written yet.
+#[test]
+fn and_so_it_does_while_a_node_has_not_noted_the_level() {
+    let mut granted = Granted::create(7, 1);
+    granted.grant_and_start(6);
+    eventually("it listens", || granted.cluster.log(6).contains("listening"));
+    crate::resize::obstruct_note(&granted.cluster, 6);
+    (0..6).for_each(|node| granted.grant_and_start(node));
+    granted.cluster.wait_for("a leader", |status| status.homes[0].leader.is_some());
+    let removed = granted.file("node5");
+    granted.run("remove --id 5 --no-wait");
+    eventually("its key is refused", || matches!(answer_to(&removed, 0), Answer::Denied(_)));
+    granted.nodes.remove(&5);
+    granted.run(&format!("add --nodes {} --no-wait", removed.nodes()[5].address));
+    granted.grant_node(5);
+    eventually("the new key counts", || matches!(answer_to(&granted.file("node5"), 0), Answer::Status(_)));
+    assert_refused_by(&removed, 0);
+}
+
 #[test]
 fn a_read_only_program_goes_on_when_its_key_is_changed() {
     let granted = Granted::start(3, 2);
