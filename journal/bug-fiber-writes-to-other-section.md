@@ -19,7 +19,7 @@ Three later finds are [heap-using-not-found](bug-heap-using-not-found.md), [shar
 
 Coroutines share their thread's stack. Two that each keep a `Using` across a `co_await` make the same calls, on the same stack, as one function with two nested `Using`s, where the newer must win. So the older one's accesses go through the newer one's section.
 A body or a `Using` that moves to another thread likewise finds that thread's section, or none.
-Greenlets that each keep a `Using` on the heap are like coroutines, since nothing of it is swapped with their stacks.
+Fibers that share a stack and each keep a `Using` on the heap are like coroutines, since nothing of it is swapped with their stacks. [Greenlets are now told apart](bug-greenlets-reuse-marks.md).
 
 **Tried.** A coroutine's `Using` lies off the stack, so a prototype refused each access while a thread had two such. The coroutines got `Invalid`. So did a program with no coroutine, which works in 0.2.0: it keeps a section and its `Using` in an object on the heap, and nests two of those (`the_newer_of_two_kept_scopes_wins`).
 Both make two `Using`s off the stack, from one place, in a function that then leaves the stack. The library hears nothing of a suspension or a resumption. So whatever it does with the next access, it does for both, and one needs the newer section and the other the older.

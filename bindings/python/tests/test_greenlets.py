@@ -15,16 +15,22 @@ from greenlet import getcurrent, greenlet
 from holdfast import Section, Space, Struct, i64
 
 Transfer = Callable[..., bool]
+Play = Callable[..., bytes]
+
+
+def attached_library(cluster: Cluster, name: str, level: str) -> ctypes.PyDLL:
+    flags = cluster.run("pkg-config", "--cflags", "--libs", "holdfast").split()
+    file = cluster.folder / f"{name}{level}.so"
+    source = Path(__file__).parent / f"programs/{name}.cpp"
+    cluster.run("g++", "-std=c++17", level, "-fPIC", "-shared", source, *flags, "-o", file)
+    library = ctypes.PyDLL(str(file))
+    library.attach(bytes(cluster.file))
+    return library
 
 
 @pytest.fixture(scope="module", params=["-O0", "-O2"])
 def transfer(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Transfer]:
-    flags = cluster.run("pkg-config", "--cflags", "--libs", "holdfast").split()
-    file = cluster.folder / f"transfer{request.param}.so"
-    source = Path(__file__).parent / "programs/transfer.cpp"
-    cluster.run("g++", "-std=c++17", request.param, "-fPIC", "-shared", source, *flags, "-o", file)
-    library = ctypes.PyDLL(str(file))
-    library.attach(bytes(cluster.file))
+    library = attached_library(cluster, "transfer", request.param)
 
     def call(pause: Callable[[], None], has_body: bool, goes_deep: bool = False, entry: str = "transfer") -> bool:
         function = library[entry]
@@ -87,6 +93,61 @@ def test_a_greenlet_outlasts_the_frames_that_started_it(transfer: Transfer, entr
         for turn in waiting:
             transfer(lambda: None, False, False, "scribble")
             assert turn.switch() or not turn.dead
+
+
+@pytest.fixture(scope="module", params=["-O0", "-O2"])
+def scripts(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[ctypes.PyDLL]:
+    library = attached_library(cluster, "scripts", request.param)
+    library.take_reads.restype = ctypes.c_char_p
+    yield library
+    library.detach()
+
+
+def on_greenlets(library: ctypes.PyDLL, turns: str, *scripts: bytes) -> bytes:
+    """Each digit of `turns` resumes one script. Returns the section that each read went through."""
+    pause = ctypes.CFUNCTYPE(None)(getcurrent().switch)
+    greenlets = [greenlet(partial(library.play, script, pause)) for script in scripts]
+    for turn in turns:
+        greenlets[int(turn)].switch()
+    assert all(it.dead for it in greenlets)
+    return bytes(library.take_reads())
+
+
+def on_copied_stacks(library: ctypes.PyDLL, turns: str, *scripts: bytes) -> bytes:
+    """The same on fibers that share a stack, and that nothing else tells apart."""
+    library.play_on_copied_stacks(turns.encode(), (ctypes.c_char_p * len(scripts))(*scripts))
+    return bytes(library.take_reads())
+
+
+on_each_kind = pytest.mark.parametrize("play", [on_greenlets, on_copied_stacks])
+
+
+@on_each_kind
+def test_an_ended_sections_mark_is_not_taken_for_a_later_ones(scripts: ctypes.PyDLL, play: Play) -> None:
+    assert play(scripts, "012012323", b"2.e", b"3.e", b".4.re", b"5.re") == b"45"
+
+
+@on_each_kind
+def test_nor_is_a_section_adopted_by_a_frame_that_covers_its_mark(scripts: ctypes.PyDLL, play: Play) -> None:
+    assert play(scripts, "0101", b"(1.re)", b"[2.re]") == b"12"
+
+
+@on_each_kind
+def test_a_function_has_its_callers_section_where_another_has_its_own(scripts: ctypes.PyDLL, play: Play) -> None:
+    assert play(scripts, "0101", b"2.(r)e", b"4(6.re)e") == b"26"
+
+
+def test_so_it_has_if_that_greenlet_has_no_outer_section(scripts: ctypes.PyDLL) -> None:
+    assert on_greenlets(scripts, "0101", b"2.(r)e", b"(6.re)") == b"26"
+
+
+@pytest.mark.xfail(strict=True, reason="copied-stacks-look-alike: each has the other's mark where it has no `Using`")
+def test_so_it_has_on_other_fibers_that_share_a_stack(scripts: ctypes.PyDLL) -> None:
+    assert on_copied_stacks(scripts, "0101", b"2.(r)e", b"(6.re)") == b"26"
+
+
+def test_each_greenlet_finds_the_using_that_it_keeps_on_the_heap(scripts: ctypes.PyDLL) -> None:
+    assert on_greenlets(scripts, "01010", b"h1.r.re", b"h2.re") == b"121"
 
 
 class Tally(Struct):

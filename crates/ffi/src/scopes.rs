@@ -1,17 +1,22 @@
 //! Which section C++'s `->` goes through: that of the newest *scope* on the caller's stack. A scope is a body or a `holdfast::Using`.
 //!
 //! While a thread's scopes lie within each other, a slot has the answer. Once its fibers have some each, the slot is empty, and each
-//! access walks its stack. Fibers may take turns at the same addresses, as greenlets do, so each `Using` holds a *mark* of its own.
+//! access walks its stack. Fibers may take turns at the same addresses, so each `Using` holds a *mark* of its own. One may be left in
+//! bytes that another fiber has not written, so a walk also tells greenlets apart by their starts.
 //!
 //! All this is here and not in the headers. Those would give each plugin its own, and a compiler may keep the address of a
 //! thread's variable while a fiber moves to another thread.
 
-use std::cell::{Cell, LazyCell};
+use std::cell::Cell;
 use std::ffi::c_void;
 use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-const FIRST_MARK: usize = 0x5c09_e5c0_0000_0000;
+use holdfast::Greenlet;
+
+/// That of the next thread, which may get the stack of an earlier one.
+static FIRST_MARK: AtomicUsize = AtomicUsize::new(0x5c09_e5c0_0000_0000);
 
 /// A word of a stack, and what it holds while a scope is there.
 #[derive(Clone, Copy)]
@@ -25,6 +30,11 @@ impl Mark {
     fn read(place: usize) -> Mark {
         // SAFETY: a stack can be read.
         Mark { place, value: unsafe { (place as *const usize).read_volatile() } }
+    }
+
+    /// A frame's last word is its return address. On a machine where it is not, a change there only costs a walk.
+    fn of_return(frame_end: usize) -> Mark {
+        Mark::read(frame_end - size_of::<usize>())
     }
 
     fn is_there(&self) -> bool {
@@ -42,13 +52,19 @@ struct Scope {
     mark: Mark,
     /// The end of the frame that made it.
     frame: usize,
+    /// Where that frame returns to.
+    caller: Mark,
     /// A little below the start of that frame.
     floor: usize,
     copies: usize,
     /// The mark of the scope that it began within.
     outer: Option<usize>,
+    /// The marks of all that its stack seemed to have when it began.
+    seen: Vec<usize>,
     /// For a scope in its maker's frame, the rest is not looked for while the thread has no other.
     stack_end: Option<usize>,
+    /// Its [`Stack::greenlet`], if its stack was walked when it began.
+    greenlet: Option<Option<Greenlet>>,
     /// The frame that holds it, unless it lies off the stack.
     owner: Option<Frame>,
     /// Its mark, and the return addresses from there up to the oldest scope. A greenlet may seem to lie within another, by a mark that
@@ -56,11 +72,20 @@ struct Scope {
     trail: Option<Arc<[Mark]>>,
 }
 
+impl Scope {
+    /// The callers of a frame do not change while it lasts. So if they hold an older mark that this scope did not see, they are not its own.
+    fn is_foreign_to(&self, older: &Scope) -> bool {
+        self.owner.is_some_and(|it| older.mark.place >= it.end) && !self.seen.contains(&older.mark.value)
+    }
+}
+
 /// One thread's, the oldest first. A fiber may end its scope on another thread.
 type Scopes = Mutex<Vec<Scope>>;
 
 // None has a destructor, since sections may run while a thread ends.
 thread_local! {
+    /// No mark is given twice, since copies of one outlast its scope in other greenlets' stacks.
+    static NEXT_MARK: Cell<usize> = Cell::new(FIRST_MARK.fetch_add(1 << 44, Ordering::Relaxed));
     static SLOT: Cell<usize> = const { Cell::new(0) };
     /// That of the scope in the slot, if it is an inner one.
     static TRAIL: Cell<Option<ManuallyDrop<Arc<[Mark]>>>> = const { Cell::new(None) };
@@ -71,17 +96,19 @@ thread_local! {
 struct Stack {
     frames: Vec<Frame>,
     end: usize,
+    /// The one whose start they end at.
+    greenlet: Option<Greenlet>,
 }
 
 impl Stack {
     #[cold]
     fn walk() -> Stack {
         let mut frames = Vec::with_capacity(32);
-        holdfast::walk_callers(&mut |end, return_address| {
+        let greenlet = holdfast::walk_callers(&mut |end, return_address| {
             frames.push(Frame { end, return_address });
             true
         });
-        Stack { end: frames.last().map_or(0, |it| it.end), frames }
+        Stack { end: frames.last().map_or(0, |it| it.end), frames, greenlet }
     }
 
     /// The start of the frame that holds this mark, and that frame.
@@ -91,6 +118,9 @@ impl Stack {
     }
 
     fn has(&self, scope: &Scope) -> bool {
+        if scope.greenlet.is_some_and(|it| it != self.greenlet) {
+            return false;
+        }
         let owner = self.owner(scope.mark).map(|it| it.1);
         match (scope.owner, scope.stack_end) {
             // Another fiber's mark may be left in bytes that one of these frames has not written.
@@ -100,25 +130,41 @@ impl Stack {
         }
     }
 
+    /// A function may follow a pointer before it makes its own `Using`, while another greenlet's mark is still in that place.
+    fn newest<'a>(&self, scopes: &'a [Scope]) -> Option<&'a Scope> {
+        let mut found = Vec::from_iter(scopes.iter().filter(|it| self.has(it)));
+        while let Some(newest) = found.pop() {
+            if !found.iter().any(|older| newest.is_foreign_to(older)) {
+                return Some(newest);
+            }
+        }
+        None
+    }
+
     /// A frame that is much larger than the scope's may be another fiber's, which covers that one. It may also just pass large arguments.
     fn surely_has(&self, scope: &Scope) -> bool {
         self.has(scope) && self.owner(scope.mark).is_none_or(|(start, _)| start >= scope.floor)
     }
 
-    /// A frame's last word is its return address. On a machine where it is not, a change there only costs a walk.
     fn trail(&self, mark: Mark, last_frame: usize) -> Arc<[Mark]> {
         let ends = self
             .frames
             .iter()
             .map(|it| it.end)
             .filter(|end| (mark.place + 1..=last_frame.min(self.end - 1)).contains(end));
-        std::iter::once(mark).chain(ends.map(|end| Mark::read(end - size_of::<usize>()))).collect()
+        std::iter::once(mark).chain(ends.map(Mark::of_return)).collect()
     }
 
     /// Notes that the scope is one of this stack's.
     fn adopt(&self, scope: &mut Scope) {
         scope.stack_end = Some(self.end);
         scope.owner = self.owner(scope.mark).map(|it| it.1);
+    }
+
+    /// Likewise for a new scope, which cannot be another greenlet's.
+    fn begin(&self, scope: &mut Scope) {
+        self.adopt(scope);
+        scope.greenlet = Some(self.greenlet);
     }
 }
 
@@ -134,7 +180,8 @@ fn with_own_scopes<T>(work: impl FnOnce(&Arc<Scopes>, &mut Vec<Scope>) -> T) -> 
     let own = SCOPES.take().map(ManuallyDrop::into_inner).unwrap_or_default();
     let mut scopes = own.lock().unwrap_or_else(PoisonError::into_inner);
     let result = work(&own, &mut scopes);
-    let newest = innermost(&scopes);
+    // Only a walk tells two greenlets apart for sure.
+    let newest = innermost(&scopes).filter(|it| scopes.len() == 1 || it.greenlet.flatten().is_none());
     SLOT.set(newest.map_or(0, |it| it.copies));
     let trail = newest.filter(|_| scopes.len() > 1).and_then(|it| it.trail.clone());
     drop(TRAIL.replace(trail.map(ManuallyDrop::new)).map(ManuallyDrop::into_inner));
@@ -145,28 +192,40 @@ fn with_own_scopes<T>(work: impl FnOnce(&Arc<Scopes>, &mut Vec<Scope>) -> T) -> 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies: usize) -> *const c_void {
     with_own_scopes(|own, scopes| {
-        let mark =
-            Mark { place: place as usize, value: scopes.last().map_or(FIRST_MARK, |it| it.mark.value + 1) };
+        let mark = Mark { place: place as usize, value: NEXT_MARK.replace(NEXT_MARK.get() + 1) };
         // SAFETY: see the crate's rule.
         unsafe { place.write(mark.value) };
         let floor = (&raw const mark).addr();
-        let mut scope =
-            Scope { mark, frame, floor, copies, outer: None, stack_end: None, owner: None, trail: None };
+        let mut scope = Scope {
+            mark,
+            frame,
+            caller: Mark::of_return(frame),
+            floor,
+            copies,
+            outer: None,
+            seen: Vec::new(),
+            stack_end: None,
+            greenlet: None,
+            owner: None,
+            trail: None,
+        };
         if let Some(oldest) = scopes.first_mut() {
             let stack = Stack::walk();
             // To lie in some frame is not enough: a fiber's stack may be an array in it.
             if oldest.stack_end.is_none()
                 && stack.owner(oldest.mark).is_some_and(|it| it.1.end == oldest.frame)
+                && oldest.caller.is_there()
             {
                 stack.adopt(oldest);
             }
-            stack.adopt(&mut scope);
+            stack.begin(&mut scope);
             let last_frame = oldest.owner.map_or(usize::MAX, |it| it.end);
             scope.trail = scope.owner.map(|_| stack.trail(mark, last_frame));
+            scope.seen = scopes.iter().filter(|it| stack.has(it)).map(|it| it.mark.value).collect();
             scope.outer = scopes.iter().rfind(|it| stack.surely_has(it)).map(|it| it.mark.value);
         } else if !(floor..frame).contains(&mark.place) {
             // Its maker may return, and then nothing shows its stack.
-            Stack::walk().adopt(&mut scope);
+            Stack::walk().begin(&mut scope);
         }
         scopes.push(scope);
         Arc::into_raw(own.clone()).cast()
@@ -194,8 +253,8 @@ pub extern "C" fn hf_scope_find() -> usize {
 #[cold]
 fn find_by_stack() -> usize {
     with_own_scopes(|_, scopes| {
-        let stack = LazyCell::new(Stack::walk);
+        let own = if scopes.is_empty() { None } else { Stack::walk().newest(scopes) };
         // A fiber that has none, such as a generator, uses its thread's.
-        scopes.iter().rfind(|it| stack.has(it)).or(innermost(scopes)).map_or(0, |it| it.copies)
+        own.or(innermost(scopes)).map_or(0, |it| it.copies)
     })
 }

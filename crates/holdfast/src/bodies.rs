@@ -75,7 +75,7 @@ pub fn is_in_body() -> bool {
 #[cold]
 pub(crate) fn is_in_pools_job() -> bool {
     // A `Backtrace` would not end at the start of a greenlet.
-    !walk_callers(&mut |_, _| true) && shows_pools_job(&Backtrace::force_capture().to_string())
+    walk_callers(&mut |_, _| true).is_none() && shows_pools_job(&Backtrace::force_capture().to_string())
 }
 
 /// With line tables alone a function's name has no path, and the next line, which has its file, tells its crate.
@@ -100,13 +100,13 @@ unsafe extern "C" {
 #[cold]
 fn search_stack() -> bool {
     let (mut has_found_body, mut last, mut last_frame) = (false, 0, 0);
-    let is_greenlet = walk_callers(&mut |frame, return_address| {
+    let greenlet = walk_callers(&mut |frame, return_address| {
         (last, last_frame) = (return_address, frame);
         has_found_body = _Unwind_FindEnclosingFunction(last) == as_body as *const () as usize;
         !has_found_body
     });
     // A thread's first frame returns nowhere, and that of `makecontext` to the first byte of a function.
-    let saw_all_frames = is_greenlet || last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
+    let saw_all_frames = greenlet.is_some() || last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
     // Otherwise it has met the start of another kind of fiber, or code that was compiled without unwind tables.
     let has_mark = |stack: ThreadStack| stack.is_in_use() && may_hold_mark(last_frame..stack.end());
     has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(has_mark)

@@ -35,12 +35,15 @@ __attribute__((always_inline)) inline bool move_ten(void (*pause)(), bool has_bo
     for (int again = true; again;) {
       Section section(*space);
       const holdfast::Using scope(section);
-      body(section);
+      try {
+        body(section);
+      } catch (const holdfast::Retry &) {
+        continue;
+      }
       holdfast::check(hf_finish(section.handle(), HF_OK, &again));
     }
   }
-  Section after(*space, holdfast::Mode::read_only);
-  return after.load(from) == -10 && after.load(to) == 10;
+  return space->run_read_only([=](Section &after) { return after.load(from) == -10 && after.load(to) == 10; });
 } catch (const holdfast::Error &) {
   return false;
 }
