@@ -234,6 +234,8 @@ hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
 const void *hf_scope_begin(size_t *mark, void *frame, void *copies);
 void hf_scope_end(const void *begun, size_t *mark);
 void *hf_scope_find(void);
+/* For the same: where a debugger finds this thread's `copies`, or NULL if that takes a walk of its stack. */
+const void *hf_scope_slot(void);
 /* For the same: two pointers' room that is the whole process's, and at first NULL. */
 void *hf_process_slots(void);
 /* For the same: until the guard ends, a fault in this mapping is noted, and opens its page. A handler

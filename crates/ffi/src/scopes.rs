@@ -250,6 +250,11 @@ pub extern "C" fn hf_scope_find() -> usize {
     if copies != 0 && is_on_trail { copies } else { find_by_stack() }
 }
 
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_scope_slot() -> *const c_void {
+    SLOT.with(Cell::as_ptr).cast()
+}
+
 #[cold]
 fn find_by_stack() -> usize {
     with_own_scopes(|_, scopes| {
