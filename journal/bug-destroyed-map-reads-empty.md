@@ -6,7 +6,7 @@ Found by a model testing the connectors. A destroyed map read as empty, and took
 
 **Fix.** An operation that finds a bucket or a front all zero asks the heap whether the collection's block is live. That is one line, which only freeing the block changes. A small queue gets impossible counts before it is freed.
 A small array gets zeros, and a read of an array that finds only zeros asks likewise. Writes, and C's `hf_array_locate`, see no bytes, so they ask once in each try.
-That question is dropped while its home is out of reach, or the elements at the other homes would wait for it (`an_arrays_other_elements_are_used_while_its_first_home_is_lost`).
+That question is dropped once its home has been [out of reach for a second](bug-failover-admits-destroyed-array.md), or the elements at the other homes would wait for it (`an_arrays_other_elements_are_used_while_its_first_home_is_lost`).
 Nor does `hf_array_locate` ask once the try is over. At first it did, and a model reading the change found it refused after a commit (`an_element_is_located_after_the_commit`).
 
 | other option | why not |

@@ -478,6 +478,6 @@ impl Memory for AsyncSection {
     }
 }
 
-fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
+pub(super) fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
     ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::OneCall;
-use super::heap::offset_of;
+use super::heap::{offset_of, with_lengths};
 use crate::heap::allocator::rounded;
 use crate::heap::memory::{Bytes, Memory};
 use crate::heap::survey;
@@ -133,8 +133,17 @@ impl AsyncSection {
     /// It does not wait for a home that is lost, since the block's other homes may be all that the try needs.
     async fn ask_if_freed(&mut self, addr: Addr) -> Result<bool> {
         let offset = offset_of(addr);
-        let can_tell = self.is_private(offset) || self.reach(self.header_to_fetch(offset).as_slice()).await?;
+        let header = self.header_to_fetch(offset);
+        let can_tell = self.is_private(offset) || self.reach_headers(header.as_slice()).await?;
         Ok(can_tell && !self.is_allocated(addr).await?)
+    }
+
+    async fn reach_headers(&mut self, headers: &[Bytes]) -> Result<bool> {
+        if self.in_executor.is_some() {
+            return self.reach(headers).await;
+        }
+        let has_come = self.attempt.reach_despite_failover(&with_lengths(headers)).await;
+        has_come.map_err(|failure| self.explain(failure))
     }
 
     /// What the try could allocate was free until now.
@@ -158,9 +167,9 @@ impl AsyncSection {
     async fn fetch_headers(&mut self, blocks: &[u64]) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let mut headers = section.headers_to_fetch(blocks);
-        while !section.reach(&headers).await? {
+        while !section.reach_headers(&headers).await? {
             let count = headers.len();
-            headers.retain(|header| section.is_reachable(header.start));
+            headers.retain(|header| !section.attempt.is_lost(header.start));
             if headers.len() == count {
                 // The time is up, which fails a prefetch.
                 return Memory::prefetch(*section, &headers).await;

@@ -206,6 +206,38 @@ fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
     }
 }
 
+/// A restart stands in for an election, which would be over too soon. The home counts as lost only after 15 s.
+#[test]
+fn a_destroyed_array_is_refused_while_its_first_home_fails_over() {
+    const LEN: usize = 2 * STRIPE as usize;
+    let mut cluster = Cluster::start_with(3, 3, |layout| {
+        layout.replicas = 1;
+        layout.timing.failover_ms = 3000;
+        layout.timing.fence_ms = 60_000;
+    });
+    let [creator, space] = [attach(&cluster), attach(&cluster)];
+    [&creator, &space].iter().for_each(|it| it.set_timeout(Duration::from_secs(60)));
+    let arrays = || std::iter::repeat_with(|| creator.run(|it| Array::<u8>::create(it, LEN)).unwrap());
+    let beginning_at = |home| arrays().find(|array| space.home_of(array.addr()) == Some(home)).unwrap();
+    let (live, destroyed) = ([0; 8].map(beginning_at), beginning_at(1));
+    creator.run(|section| destroyed.destroy(section)).unwrap();
+    let leader = cluster.leader_of(1);
+    cluster.kill(leader);
+    std::thread::sleep(Duration::from_millis(200));
+    // After eight others, the question is left for the commit.
+    let write_after = |others: &[Array<u8>]| {
+        space.run(|it| others.iter().chain([&destroyed]).try_for_each(|array| array.set(it, LEN - 1, &7)))
+    };
+    std::thread::scope(|scope| {
+        let writers = [&[][..], &live].map(|others| scope.spawn(move || write_after(others)));
+        std::thread::sleep(Duration::from_millis(500));
+        cluster.start_node(leader);
+        for result in writers.map(|writer| writer.join().unwrap()) {
+            assert!(matches!(&result, Err(Error::Invalid(why)) if why.contains("destroyed")), "{result:?}");
+        }
+    });
+}
+
 /// The first home of many arrays hangs after a try has written their last elements, which lie elsewhere.
 /// Returns the commit's result, and how often it waited.
 fn commit_to_arrays_of_a_hung_home(timeout: Duration) -> (Result<(), Error>, u32) {
