@@ -13,7 +13,18 @@ That was not enough: beside a busy second program, one run in eight was still to
 No home is ever ahead of the root. So a stamp that is no later than one which a node had vouched for before the ask shows that the nodes have gone back, and the program empties its cache.
 
 **What is open.** A snapshot or a try that is open throughout mixes what it has read with what the nodes now have. Both are true of its stamp, in different histories.
-The nodes cannot tell going back from a power loss, so only the program could, and only if each term of the root had a random name that its log kept. That changes the log and the stamps, and was not built.
+The nodes cannot tell going back from a power loss, so only the program could. Three prototypes expired every open snapshot at some sign of it. Each ran three times on one node, with the same result each time.
+
+| the sign | a key that may write | a read-only key | after an ordinary restart |
+|---|---|---|---|
+| none, as today | two histories | two histories | the snapshot goes on |
+| a stamp recurs | two histories | expired | it goes on |
+| a stamp names an older view than the program has | two histories | two histories | it goes on |
+| a node answers after the links to all the root's replicas were down | expired | expired | **expired** |
+
+The first sign misses the usual program, since the root starts above the stamps that it brings. It also comes only with a stamp, and a snapshot's reads wait for none. The second did not show, since the views' versions recur too.
+The third is no sign of going back. It ends snapshots at each restart of a single node, and by its rule at each break of the program's own network. They outlast both today, so correct programs would pay for a step that an operator has left out. None was kept.
+A sure sign needs a random name for each term of the root, which its log keeps and each answer of a home carries. That changes the log and the messages, and was not built.
 A program whose epoch the nodes no longer know may also be refused until it attaches anew. The steps now say to stop every program.
 
 **Tests.** `nothing_that_was_cached_outlasts_the_nodes_going_back` and `nor_does_what_was_cached_for_stamps_that_recur`; and `nor_does_a_snapshot`, which is expected to fail.

@@ -14,7 +14,10 @@ The names were first matched with their paths. That failed in a build with line 
 **What is open.** A stripped program has no names, and nor are other pools known, such as TBB or a program's own. There the body may as well have made that job itself, and would then make it again at each try. Both make the same calls, so the library cannot tell them apart.
 To let the job commit and refuse only at the body's next try would leave a commit behind a section that fails, and would still refuse the pool's jobs after a conflict. So it refuses at once.
 
-**Tests.** `a_job_that_rayon_runs_while_a_body_waits_is_no_part_of_that_body` and `rayons_waits_are_found_with_and_without_debug_information`; and the case `stolen-job-refused`, in C, which is expected to fail.
+A model testing the clients then found the same within a procedure, with rayon in any build: the job's call or section is refused as the procedure's own. Nothing is saved wrongly.
+No fix was tried. Looking at the names would not be enough, since a thread keeps one flag for "in a procedure", which the job's own procedure would clear, and C++'s header keeps one call for each thread.
+
+**Tests.** `a_job_that_rayon_runs_while_a_body_waits_is_no_part_of_that_body` and `rayons_waits_are_found_with_and_without_debug_information`; and the case `stolen-job-refused`, in C, and `nor_is_one_that_it_runs_while_a_procedure_waits`, which are expected to fail.
 
 Eight threads had none of 800 sections refused, in a debug build, with line tables and thin LTO, and with fat LTO and no debug information. A true inner `run` was still refused in each.
 

@@ -70,6 +70,26 @@ fn a_job_that_rayon_runs_while_a_body_waits_is_no_part_of_that_body() {
     assert_eq!(current(&space, at(0)), 3);
 }
 
+#[test]
+fn nor_is_one_that_it_runs_while_a_procedure_waits() {
+    let (_cluster, space) = start();
+    let body = |section: &mut Section, (): &()| {
+        rayon::scope_fifo(|scope| scope.spawn_broadcast(|_, _| ()));
+        section.add(at(0), 1)
+    };
+    let procedure = space.define("wait", body).unwrap();
+    let results = std::sync::Mutex::new(Vec::new());
+    let job = || {
+        let result = procedure.call(at(0), &());
+        results.lock().unwrap().push(result);
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.scope(|scope| (0..2).for_each(|_| scope.spawn(|_| job())));
+    holdfast_known::known_issue("stolen-job-refused", "a procedure cannot make a call", || {
+        assert_eq!(results.into_inner().unwrap(), [Ok(()), Ok(())])
+    });
+}
+
 /// The scheduler's context and the fiber's, and what the fiber runs.
 struct Fiber<'a> {
     contexts: &'a UnsafeCell<[libc::ucontext_t; 2]>,
