@@ -1,7 +1,7 @@
 //! Nobody starves.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -109,6 +109,42 @@ fn a_thread_that_begins_each_section_before_it_ends_the_last_starves_nobody() {
         let results = [(); 3].map(|()| space.run(slow));
         is_done.store(true, Ordering::Relaxed);
         assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+    });
+}
+
+/// Each program goes round eight sections, as with fibers whose bodies yield between a read and a write.
+#[test]
+fn programs_whose_bodies_yield_hold_up_nobody_for_long() {
+    const BOUND: Duration = Duration::from_secs(2);
+    let (cluster, space) = start();
+    let is_done = AtomicBool::new(false);
+    let go_round = |space: Space| {
+        let mut fibers = [(); 8].map(|()| (space.begin().unwrap(), None));
+        for nth in (0..fibers.len()).cycle().take_while(|_| !is_done.load(Ordering::Relaxed)) {
+            let (section, read) = &mut fibers[nth];
+            let Some(value) = read.take() else {
+                *read = Some(get(section, at(0)));
+                continue;
+            };
+            let result = value.and_then(|value: i64| put(section, at(0), value + 1));
+            if section.finish(result.is_ok()) != Ok(false) {
+                *section = space.begin().unwrap();
+            }
+        }
+    };
+    let programs = [(); 8].map(|()| attach(&cluster));
+    let (end, mut longest) = (Instant::now() + BOUND * 5, Duration::ZERO);
+    thread::scope(|scope| {
+        programs.into_iter().for_each(|space| _ = scope.spawn(|| go_round(space)));
+        while Instant::now() < end && longest < BOUND {
+            let began = Instant::now();
+            _ = space.run(|section| bump(section, at(0), 1));
+            longest = longest.max(began.elapsed());
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+    holdfast_known::known_race("yielding-bodies-hold-others", "a bystander waited", || {
+        assert!(longest < BOUND, "a bystander waited for {longest:?}")
     });
 }
 
