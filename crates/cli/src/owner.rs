@@ -50,8 +50,11 @@ impl Owner {
     }
 
     fn may_be(&self, found: &Owner) -> bool {
-        self.inode.zip(found.inode).is_none_or(|(then, now)| then == now)
-            && self.born.zip(found.born).is_none_or(|(then, now)| then == now)
+        // An overlay may number its folders afresh at each mount. Folders that are made together may share a time of birth.
+        let is_remounted = self.born.is_some() && self.born == found.born && self.path == found.path;
+        is_remounted
+            || self.inode.zip(found.inode).is_none_or(|(then, now)| then == now)
+                && self.born.zip(found.born).is_none_or(|(then, now)| then == now)
     }
 
     /// Where the original of `copy` is. If it was renamed, it is found beside its former name or beside the copy. But a folder at

@@ -105,10 +105,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     nodes.outlasts_renames = true;
-    for node in 0..file.nodes().len() as NodeId {
-        nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
-    }
-    let status = wait_healthy(&file, &mut nodes, &stop)?;
+    let status = (0..file.nodes().len() as NodeId)
+        .try_for_each(|node| nodes.start(node).with_context(|| format!("cannot start node {node}")))
+        .and_then(|()| wait_healthy(&file, &mut nodes, &stop))
+        .inspect_err(|_| stop_nodes(&mut nodes, &handle, &lock))?;
     copied::note_level(&args.dir, status.level);
     let verdict = status.verdict();
     // The first start has only now made the directories.
@@ -132,12 +132,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         tend(&mut nodes, &mut dead, !args.no_restart);
     }
-    nodes.kill_all();
-    copied::date_anew(&handle.own_path());
-    if !handle.is_lost(&lock) {
-        copied::note_stopped(&handle.own_path());
-    }
+    stop_nodes(&mut nodes, &handle, &lock);
     Ok(())
+}
+
+/// Leaves the folder fit to be copied.
+fn stop_nodes(nodes: &mut LocalNodes, folder: &OpenFolder, lock: &File) {
+    nodes.kill_all();
+    copied::date_anew(&folder.own_path());
+    if !folder.is_lost(lock) {
+        copied::note_stopped(&folder.own_path());
+    }
 }
 
 fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {

@@ -1,0 +1,13 @@
+# remount-looks-copied: a folder on an overlay was taken for a copy of itself
+
+**Found by** a model testing the operator's tools. 0.2.0 did not have it.
+
+**How it showed.** `up` or `run` was killed in a container whose overlay has its layers on two file systems. After the next mount, each refused its own folder as a copy that may be torn. Nothing was lost.
+
+**Cause.** A folder was known by its inode and its time of birth, and such an overlay numbers its folders afresh at each mount.
+
+**Fix.** The same path and time of birth are enough. The time alone is not, since folders that are made together can share it. Nor is an intact seal at that path, since `cp -al` keeps one.
+
+**What cannot be told.** On a file system that keeps neither inodes nor times of birth, a remount is just like a copy that was put back. So it is if the folder was renamed as well. The refusal then names the way on.
+
+**Test.** The case `remount-looks-copied`.
