@@ -73,6 +73,9 @@ fn a_pure_functions_result_does_not_outlive_its_section() {
     known_issue("pure-result-refused", "!is_result_refused", || {
         run_limit("a_pure_functions_result_does_not_outlive_its_section")
     });
+    known_issue("pure-result-refused", "!is_result_refused", || {
+        run_limit("nor_do_the_elements_of_a_vector_that_is_kept_empty")
+    });
 }
 
 #[test]

@@ -48,6 +48,20 @@ static void a_pure_functions_result_does_not_outlive_its_section() try {
 } catch (int) {
 }
 
+static void nor_do_the_elements_of_a_vector_that_is_kept_empty() try {
+  const Shared<holdfast::string> shared;
+  holdfast::vector<holdfast::string> spare;
+  const bool is_result_refused = is_refused("neither place", [&] {
+    holdfast::vector<holdfast::string> batch{"Hudson Valley Orchards"};
+    *shared = std::move(batch[0]);
+    batch.clear();
+    spare.swap(batch);
+    throw 1;
+  });
+  CHECK(!is_result_refused);
+} catch (int) {
+}
+
 static void what_a_committed_section_printed_outlasts_its_process() {
   long *const count = reinterpret_cast<long *>(fresh(8));
   if (fork() == 0) {
@@ -90,5 +104,5 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
 
 MAIN(CASE(what_went_by_way_of_a_standard_variable_is_somewhere), CASE(a_pure_functions_result_does_not_outlive_its_section),
      CASE(a_text_that_went_by_a_standard_parameter_is_somewhere), CASE(a_text_that_was_exchanged_and_converted_is_somewhere),
-     CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
+     CASE(nor_do_the_elements_of_a_vector_that_is_kept_empty), CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
      CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))
