@@ -2,7 +2,7 @@
 
 **Found by.** A model reading the fix of [greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), which made it. Release 0.2.0 refused the second greenlet's section. C++ fibers follow the same rule, but were not run.
 
-**How it shows.** Two greenlets update one line, and their bodies yield. One ran 6,700 tries in 20 s, until the other stopped. The counts are right, and other threads and programs are not held up.
+**How it shows.** Two greenlets update one line, and their bodies yield. One ran 6,700 tries in 20 s, until the other stopped. The counts are right. One such program held up no other, but [several do](bug-yielding-bodies-hold-others.md).
 
 **Cause.** A thread must not wait for its own claims, so its newest try goes ahead of them. A retry's claim then protects it from all but its thread's other sections.
 
