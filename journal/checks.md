@@ -835,10 +835,11 @@ All testers and readers were models that had written none of the code.
 | Three testers of `b8e7331c`, for just over an hour each | 6 | 7 | 7 | 2 | 5 | at least 9 of 27 |
 | Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
 | Three testers of `476bde5d`, for about an hour each | 1 | 2 | 5 | 0 | 2 | at least 4 of 10 |
+| Three testers of `0d43478a`, for an hour each | 1 | 3 | 3 | 1 | 2 | at least 4 of 10 |
 
-Only finds with a case are counted. They are not running out. Nobody has tried to break the fixes made after `476bde5d`.
+Only finds with a case are counted. They are not running out. Between the last two passes of testers, three others found 21 bugs in `b2315566`, and readers of their fixes at least 8 more. Those counts by area were not kept, and some of the readers were cut short.
 Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
-[The record against each promise](../bench/results/checks/2027-01-09-record.md) is of `b8e7331c`. It reached all but two of the 149, and 33 only in part.
+[The record against each promise](../bench/results/checks/2027-01-10-record.md) is of `0d43478a`: 73 promises held, 57 held in part, 13 were broken by known bugs, and 6 were not reached. One of `b2315566`, with other faults, had 98, 32, 17 and 2.
 
 ### The judges
 A simulated run is now judged for safety first, however it ends, and a world also while its test is failing. The measure of the 2 s sees open sections and quick errors. The slow expected failures in `open.rs`, `crowd.rs` and `starved.rs` must end.
@@ -891,21 +892,30 @@ A reader rejected two changes, which were undone: a longer failover time for `ma
 One failed on time: in seed 1500100910 of `--calls`, a call took 2.13 s beside a machine that was cut off. It was not traced.
 
 The audit's `tangle` held on `3435baee`, with seed 8860308 and the fresh 1509377. A thousand nodes [came back from a power loss](../bench/README.md#many-nodes-on-one-machine) on `2b78f332`.
-Three tests of the commands failed once each with 32 tests on four cores, and their messages were lost: `programs_are_refused_before_…`, `a_restore_that_waited_…` and `what_a_restore_read_…`.
 
 ### Tests changed after `476bde5d`
+Each was judged by a model that wrote none of them, mostly by reading.
+
 | test | change | the reader's verdict |
 |---|---|---|
 | `cloned-device-returns`, `finish-fences-reader`, `read_only_programs_leave_room_…`, `a_revoked_key_is_refused_at_once_…` | Shared set-ups; two must now pass; the last deletes the markers too. | as strict or stricter, by a model that wrote none of them |
-| `full-snapshot-stops-reads` | Now the second try of `snapshot-blocks-reads`. | the same demand, but that try runs only if the first misses the bug |
-| `withdrawal-before-upgrade` | New. Unlike its draft, it allows the `give-up` that `status` shows. | it still demands the data; the need for that wait was not checked |
-| Three tests in `readers.rs` | A kill for a pause; no excuse for "unchanged"; a second word. | **not checked** |
-| `a_loads_first_allocation_has_one_timeout`, `writes_to_many_arrays_…` | A new expected failure; it must pass. | **not checked** |
-| `test_no_form_of_swap_or_rotation_loses_a_value` | A swap through slices must now give what lists give, where it had to be refused. | **not checked** |
-| `a_folder_that_is_renamed_while_it_is_up_…`, `a_running_copy_can_attach_after_a_rename` | The node must live on; the attach is from inside the copy. | **not checked** |
-| Tests of C++'s `->`, and those whose set-up is now shared | They follow the fixes. | **not checked** |
+| `full-snapshot-stops-reads` | Now the second try of `snapshot-blocks-reads`. | the same demand |
+| Three tests in `readers.rs` | A kill for a pause; no excuse for "unchanged"; a second word. | two are stricter, though only the simulator now has a silent home (a paused node passed when tried). The third had to change: its old form passes without ever losing |
+| `a_loads_first_allocation_has_one_timeout`, `writes_to_many_arrays_…` | A new expected failure; it must pass, and counts its commit too. | stricter |
+| `test_no_form_of_swap_or_rotation_loses_a_value` | A swap through slices must now give what lists give, where it had to be refused. | **weaker,** as a cost of the fix: `x[:], y[:] = y, x` loses a row in silence, as with lists and NumPy. The refusal stopped programs that work on 0.2.0 |
+| `a_folder_that_is_renamed_while_it_is_up_…`, `a_running_copy_can_attach_after_a_rename` | The node must live on; the attach is from inside the copy. | stricter; accepted, since it must pass, though no other process is shown to attach by the copy's path |
+| Tests of C++'s `->`, and those whose set-up is now shared | They follow the fixes. `an_exempted_struct_may_end_in_a_flexible_array` only compiled, and is now run as part of `an_arrow_reaches_all_…`. | as strict or stricter |
+| The commands' tests | They start their commands through `setpriv`, with no fork. | as strict |
+| `a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_…` | It looks again if `status` says that the root has no leader. | accepted, though **looser** in time: any other answer still fails, and the attach must be refused |
+| `status_and_conflicts_name_the_thread_…` | It claims again if its claim has lapsed, and its timeout is 60 s. | accepted, though **looser**: a claim that lapses early now and then passes |
+| `a_lost_home_is_salvaged_…` | Its cluster rebuilds no replica. | accepted: the staging needs that, and no demand has changed |
+| `a_restore_that_gives_up_…`, `what_a_restore_read_…`, `Stepped` | A restore is stopped at a line that it says. The one that is killed has now written everything, and not a part. | accepted: the demands stand, and other tests resume a partial restore |
+| `a_restart_that_overlaps_…`, `a_node_keeps_trying_to_write_its_note_…`, `no_program_can_attach_during_the_backup`, `forgers.rs`, `trust.rs`, `volumes.py`, the feed's and the marker's tests | Shared set-ups, or a new argument. | as strict |
+| `a_read_only_program_goes_on_when_its_key_is_changed`, `new-key-fences-reader` | The reader must keep its epoch. The case must pass, with two changes, restarts and cells. | stricter |
+| `withdrawal-before-upgrade` | It allows no `give-up`, waits for the last answer to expire, and has a second try. | stricter; it was run on 0.2.0, and still shows the loss |
+| `second-restore-is-lost`; the cases' runner | A second try; every try of a known case runs. | stricter |
+| `a_loads_first_allocation_has_one_timeout`, `so_do_read_only_reads_of_their_zeros` | They must pass, in more forms. A new test has the mark for what is left. | stricter |
+| `no_call_counts_that_has_run_in_a_passing_zone`, `the_ports_of_a_cluster_that_is_down_come_last`, `so_is_one_among_many_that_are_live`, and the C++ tests of moves, tails, fibers and pointers | More cases and demands. Clang builds the fibers with hidden symbols now. | stricter |
+| The golden files | Level 1 has the same bytes. Level 2, which no release has, gains five kinds, and its `Cutoffs` changed. | accepted |
 
-Four tests of the commands have each failed once with 32 tests on 4 cores, for causes that are not known: `programs_are_refused_before_…`, `a_restore_that_waited_…`, `what_a_restore_read_…` and `status_and_conflicts_name_the_thread_…`.
-A record of `476bde5d` under 100 faults found nothing lost or wrong: 94 promises held, 36 held in part, 17 were broken and 2 were not reached.
-
-Leads from reading, none of them run: markers keep revoked ids but no cutoffs; a key from a stale operator's file may lower a cutoff; and trust that is turned on and off after going back to 0.2.0 may go unrecorded.
+[staging-under-load](staging-under-load.md) has the causes of the commands' tests that failed now and then on crowded cores.
