@@ -95,6 +95,8 @@ thread_local! {
 /// The callers' frames, as far as they have unwind tables, the innermost first.
 struct Stack {
     frames: Vec<Frame>,
+    /// They may not if they lie on several stacks, as in a signal's handler.
+    do_frames_ascend: bool,
     end: usize,
     /// The one whose start they end at.
     greenlet: Option<Greenlet>,
@@ -108,12 +110,18 @@ impl Stack {
             frames.push(Frame { end, return_address });
             true
         });
-        Stack { end: frames.last().map_or(0, |it| it.end), frames, greenlet }
+        let do_frames_ascend = frames.is_sorted_by_key(|it| it.end);
+        Stack { end: frames.last().map_or(0, |it| it.end), frames, do_frames_ascend, greenlet }
     }
 
     /// The start of the frame that holds this mark, and that frame.
     fn owner(&self, mark: Mark) -> Option<(usize, Frame)> {
-        let pair = self.frames.windows(2).find(|pair| (pair[0].end..pair[1].end).contains(&mark.place))?;
+        let mut frames = &self.frames[..];
+        if self.do_frames_ascend {
+            let below = frames.partition_point(|it| it.end <= mark.place);
+            frames = frames.get(below.checked_sub(1)?..=below)?;
+        }
+        let pair = frames.windows(2).find(|pair| (pair[0].end..pair[1].end).contains(&mark.place))?;
         mark.is_there().then_some((pair[0].end, pair[1]))
     }
 

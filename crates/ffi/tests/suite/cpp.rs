@@ -128,6 +128,16 @@ fn many_open_sections_leave_the_program_mappings() {
 }
 
 #[test]
+fn scopes_nest_deeply_at_little_cost() {
+    let cluster = Cluster::start(1, 2);
+    let binary = compile(&cluster, "g++ -std=c++20 -O0", &program("cpp/fibers.cpp"), "holdfast");
+    run(&cluster, &binary, &["a_scope_searches_its_stack_once"]);
+    known_issue("nested-scopes-crawl", "is_in_proportion", || {
+        run(&cluster, &binary, &["nested_scopes_take_memory_in_proportion"]);
+    });
+}
+
+#[test]
 fn each_fiber_follows_pointers_through_its_own_section() {
     let cluster = Cluster::start(1, 2);
     for compiler in ["g++ -std=c++20 -O0", "clang++ -std=c++20 -O2 -fPIC -fvisibility=hidden"] {

@@ -1,4 +1,6 @@
 // Sections that take turns on one thread.
+#include <malloc.h>
+#include <time.h>
 #include <ucontext.h>
 
 #include <coroutine>
@@ -145,6 +147,51 @@ static void the_newer_of_two_kept_scopes_wins() {
   CHECK(account->balance == 0);
 }
 
+// Calls `at_bottom` below so many frames, with a scope in every `step`th.
+__attribute__((noinline)) static void descend(Section &section, int levels, int step, const std::function<void()> &at_bottom) {
+  if (levels == 0) return at_bottom();
+  if (levels % step == 0) {
+    const holdfast::Using scope(section);
+    descend(section, levels - 1, step, at_bottom);
+  } else {
+    descend(section, levels - 1, step, at_bottom);
+  }
+  asm volatile("");
+}
+
+// The least of many, in this thread's CPU time.
+static double seconds_for_a_scope(int levels, int step) {
+  const auto now = [] {
+    timespec time;
+    CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+    return time.tv_sec + time.tv_nsec / 1e9;
+  };
+  Section section(ours());
+  double least = 1e9;
+  descend(section, levels, step, [&] {
+    for (int round = 0; round < 100; ++round) {
+      const double start = now();
+      for (int nth = 0; nth < 5; ++nth) const holdfast::Using scope(section);
+      least = std::min(least, now() - start);
+    }
+  });
+  return least;
+}
+
+static void a_scope_searches_its_stack_once() {
+  const double within_one = seconds_for_a_scope(4000, 4000), within_many = seconds_for_a_scope(4000, 1);
+  CHECK(within_many < 4 * within_one);
+}
+
+static void nested_scopes_take_memory_in_proportion() {
+  Section section(ours());
+  const std::size_t before = mallinfo2().uordblks;
+  descend(section, 1500, 1, [=] {
+    const bool is_in_proportion = mallinfo2().uordblks < before + 1500 * 4096;
+    CHECK(is_in_proportion);
+  });
+}
+
 // Boost throws these in a suspended fiber that is being destroyed.
 namespace boost::context::detail {
 struct forced_unwind {};
@@ -204,5 +251,6 @@ static void so_do_coroutines() {
 }
 
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
-     CASE(a_fiber_that_is_being_destroyed_runs_no_further_try),
+     CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(a_scope_searches_its_stack_once),
+     CASE(nested_scopes_take_memory_in_proportion),
      CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
