@@ -51,6 +51,8 @@ pub struct Shared {
     /// How often a home has been found in a new term.
     elections: AtomicU64,
     root_heard_at: Mutex<Now>,
+    /// In nanoseconds.
+    root_returned_at: AtomicU64,
     /// A moment within the process's last pause.
     asleep_at: Mutex<Now>,
     /// In microseconds: how long this process must wait between two sections that claim. Zero unless it limps.
@@ -134,6 +136,7 @@ impl Shared {
             lost: view.homes.iter().map(|_| AtomicBool::new(false)).collect(),
             elections: AtomicU64::new(0),
             root_heard_at: Mutex::new(Now::ZERO),
+            root_returned_at: AtomicU64::new(0),
             asleep_at: Mutex::new(Now::ZERO),
             claim_interval_us: AtomicU64::new(0),
             last_resort: Mutex::default(),
@@ -335,6 +338,16 @@ impl Shared {
 
     pub(super) fn note_root_heard(&self, now: Now) {
         *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
+    }
+
+    /// When the root last answered after all its nodes may have been down. They may have gone back to snapshots meanwhile.
+    #[inline]
+    pub fn root_returned_at(&self) -> Now {
+        Now::from_nanos(self.root_returned_at.load(Relaxed))
+    }
+
+    pub(super) fn note_root_returned(&self, now: Now) {
+        self.root_returned_at.store(now.as_nanos() as u64, Relaxed);
     }
 
     /// Waits for an epoch, for a try that is about to begin. If the process has slept through the time, that is no failure: the

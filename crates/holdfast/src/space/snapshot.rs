@@ -57,8 +57,10 @@ impl RecentMoment {
         (!asked_at.is_zero()).then(|| Moment { stamp: Time(self.stamp.load(Acquire)), asked_at })
     }
 
-    fn advance(&self, moment: Moment) {
-        self.stamp.fetch_max(moment.stamp.0, Release);
+    /// `before`: its stamp before this one was asked for. That is the later one only if the nodes have gone back since.
+    fn advance(&self, before: u64, moment: Moment) {
+        let Time(new) = moment.stamp;
+        _ = self.stamp.fetch_update(Release, Acquire, |kept| (kept < new || kept == before).then_some(new));
         self.asked_at_ns.fetch_max(moment.asked_at.as_nanos() as u64, Release);
     }
 }
@@ -96,7 +98,9 @@ impl Space {
     /// [`Space::begin_recent`] as a future, for any runtime.
     pub async fn begin_recent_async(&self, max_age: Duration) -> Result<AsyncSection> {
         let mut section = self.begin_as_of(Some(AsOf::Recent))?;
-        match self.0.recent.get().filter(|&moment| section.age_of(moment) < max_age) {
+        let returned_at = self.0.first_lane.shared.root_returned_at();
+        let will_do = |&moment: &Moment| section.age_of(moment) < max_age && moment.asked_at >= returned_at;
+        match self.0.recent.get().filter(will_do) {
             Some(moment) => section.attempt.read_as_of(moment),
             None => section.choose_moment().await?,
         }
@@ -168,7 +172,8 @@ impl AsyncSection {
             None => Ok(()),
             Some(AsOf::Recent) if self.attempt.mode() == Mode::Writing => Ok(()),
             Some(AsOf::Recent) => {
-                self.take_moment().await.map(|moment| self.space().0.recent.advance(moment))
+                let before = self.space().0.recent.stamp.load(Acquire);
+                self.take_moment().await.map(|moment| self.space().0.recent.advance(before, moment))
             }
             Some(AsOf::Snapshot(_)) if self.tries() > MAX_TRIES => Err(self.fail(Error::Expired)),
             Some(AsOf::Snapshot(fixed)) => {

@@ -1,7 +1,7 @@
 //! A program that stays attached while every node goes back to a snapshot. It may see the past, but no mixture.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -75,4 +75,24 @@ fn nor_does_a_snapshot() {
     holdfast_known::known_race("go-back-attached", "two histories", || {
         assert!(seen.is_err() || seen == Ok(vec![2; 4]), "it has read two histories: {seen:?}")
     });
+}
+
+/// A read-only key's stamps begin anew, so the later moment has the lower stamp.
+#[test]
+fn nor_does_a_recent_moment() {
+    const LONG: Duration = Duration::from_secs(600);
+    let share_a_moment = |space: &Space| {
+        (0..300).for_each(|_| _ = space.run_read_only(|it| words(it, 0..1)).unwrap());
+        assert_eq!(space.run_recent(LONG, |it| words(it, 0..2)), Ok(vec![2; 2]));
+    };
+    for attach_reader in [attach, readers::attach_read_only] {
+        let (_cluster, space, ()) = go_back_after(attach_reader, share_a_moment);
+        // Until the root has answered the program, a section counts as open throughout.
+        let began = Instant::now();
+        while space.run_recent(LONG, |it| words(it, 0..1)) != Ok(vec![1]) {
+            assert!(began.elapsed() < Duration::from_secs(90), "it keeps the moment that was given up");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        (0..3).for_each(|_| assert_eq!(space.run_recent(LONG, |it| words(it, 0..HOMES)), Ok(vec![1; 4])));
+    }
 }

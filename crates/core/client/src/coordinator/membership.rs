@@ -10,7 +10,7 @@
 //!
 //! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,6 +80,10 @@ pub struct Membership {
     proved: Epoch,
     /// When a beat was last answered.
     beaten_at: Now,
+    /// The nodes that have not been heard since their links went down.
+    unlinked: BTreeSet<NodeId>,
+    /// All the root's replicas have been among those at once, since a beat was last answered.
+    was_cut_off: bool,
     shared: Arc<Shared>,
 }
 
@@ -122,6 +126,8 @@ impl Membership {
             secret: None,
             proved: 0,
             beaten_at: now,
+            unlinked: BTreeSet::new(),
+            was_cut_off: false,
             shared,
         }
     }
@@ -408,6 +414,9 @@ impl Membership {
     /// The root has answered a beat, and its view has been taken in.
     pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
         self.shared.note_root_heard(clock.now());
+        if std::mem::take(&mut self.was_cut_off) || clock.since(self.beaten_at) > self.fence_after {
+            self.shared.note_root_returned(clock.now());
+        }
         self.beaten_at = clock.now();
         if !std::mem::replace(&mut self.knows_time, true) {
             clock.sweep_now();
@@ -434,8 +443,14 @@ impl Membership {
     }
 
     #[inline]
-    pub fn hear_any_node(&mut self, clock: &Clock) {
+    pub fn hear_node(&mut self, node: NodeId, clock: &Clock) {
         self.heard_any_node_at = clock.now();
+        self.unlinked.remove(&node);
+    }
+
+    pub fn lose_link(&mut self, node: NodeId, view: &View) {
+        self.unlinked.insert(node);
+        self.was_cut_off |= view.root.hosts().all(|host| self.unlinked.contains(&host));
     }
 
     pub fn follow_root(&mut self, leader: Option<NodeId>, clock: &Clock) {
