@@ -8,6 +8,10 @@
 
 **Fix.** The same path and time of birth are enough. The time alone is not, since folders that are made together can share it. Nor is an intact seal at that path, since `cp -al` keeps one.
 
-**What cannot be told.** On a file system that keeps neither inodes nor times of birth, a remount is just like a copy that was put back. So it is if the folder was renamed as well. The refusal then names the way on.
+A reader of that fix showed that a stopped folder which was also renamed got new keys, if the mount had its old number. `up` now takes an equal time of birth for a possible move.
 
-**Test.** The case `remount-looks-copied`.
+**Cost.** A copy into a folder that was made in the same instant as its original (`mkdir a b`) passes for that, once it is put at its path. Under `run --disks` it then takes the disks, and the original is refused meanwhile.
+
+**What cannot be told.** On a file system that keeps neither inodes nor times of birth, a remount is just like a copy that was put back. So it is if a folder that was not stopped in order is renamed as well. The refusal then names the way on.
+
+**Tests.** The case `remount-looks-copied`, and `a_folder_that_has_only_its_time_of_birth_may_have_been_moved`.

@@ -49,9 +49,13 @@ impl Owner {
         })
     }
 
+    fn was_born_with(&self, found: &Owner) -> bool {
+        self.born.is_some() && self.born == found.born
+    }
+
     fn may_be(&self, found: &Owner) -> bool {
         // An overlay may number its folders afresh at each mount. Folders that are made together may share a time of birth.
-        let is_remounted = self.born.is_some() && self.born == found.born && self.path == found.path;
+        let is_remounted = self.was_born_with(found) && self.path == found.path;
         is_remounted
             || self.inode.zip(found.inode).is_none_or(|(then, now)| then == now)
                 && self.born.zip(found.born).is_none_or(|(then, now)| then == now)
@@ -74,7 +78,8 @@ impl Owner {
     /// Whether `dir` is another folder, at another place in the owner's mount. A move there would have kept the folder.
     pub fn was_not_moved_to(&self, dir: &Path) -> io::Result<bool> {
         let here = Owner::of(dir)?;
-        Ok(!self.may_be(&here) && here.path != self.path && self.mount.is_some() && self.mount == here.mount)
+        let is_another = !self.may_be(&here) && !self.was_born_with(&here);
+        Ok(is_another && here.path != self.path && self.mount.is_some() && self.mount == here.mount)
     }
 
     pub fn relation(&self, dir: &Path, has_the_cluster: impl Fn(&Path) -> bool) -> io::Result<Relation> {

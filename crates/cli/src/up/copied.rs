@@ -23,12 +23,18 @@ const IN_USE_FILE: &str = "in-use";
 const MOVABLE_FILE: &str = "up.movable";
 /// An `up` that has just let go of its folder may have yet to let go of the name.
 const TRIES_FOR_NAME: u32 = 20;
+/// Half of the time for which `holdfast down` waits. The one that has the turn may be suspended.
+const TRIES_FOR_DATING: u32 = 600;
 
 /// Of all folders with this cluster at these addresses, only one on the machine gets this at a time.
 pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
     let port = split_address(&file.nodes()[0].address).map_or(0, |(_, port)| port);
-    let name = SocketAddr::from_abstract_name(format!("holdfast-up-{}-{port}", file.id))?;
-    for _ in 0..TRIES_FOR_NAME {
+    take_name(&format!("holdfast-up-{}-{port}", file.id), TRIES_FOR_NAME)
+}
+
+fn take_name(name: &str, tries: u32) -> io::Result<Option<UnixDatagram>> {
+    let name = SocketAddr::from_abstract_name(name)?;
+    for _ in 0..tries {
         match UnixDatagram::bind_addr(&name) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => thread::sleep(TICK),
             bound => return bound.map(Some),
@@ -92,7 +98,9 @@ pub fn note_level(dir: &Path, level: u32) {
 
 /// Gives the files of nodes that have ended a time which they never had while those ran. Nodes write in place, and the second pass
 /// of a tool such as `rsync` skips a file whose size and second are as at the first.
-pub fn date_anew(dir: &Path) {
+/// Copies that stop together take turns, since one may be copied over the other.
+pub fn date_anew(dir: &Path, cluster: &ClusterFile) {
+    let _turn = take_name(&format!("holdfast-up-{}-stops", cluster.id), TRIES_FOR_DATING);
     thread::sleep(Duration::from_secs(1) + TICK);
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
     let times = Timestamps { last_access: now, last_modification: now };

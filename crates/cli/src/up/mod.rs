@@ -108,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let status = (0..file.nodes().len() as NodeId)
         .try_for_each(|node| nodes.start(node).with_context(|| format!("cannot start node {node}")))
         .and_then(|()| wait_healthy(&file, &mut nodes, &stop))
-        .inspect_err(|_| stop_nodes(&mut nodes, &handle, &lock))?;
+        .inspect_err(|_| stop_nodes(&mut nodes, &file, &handle, &lock))?;
     copied::note_level(&args.dir, status.level);
     let verdict = status.verdict();
     // The first start has only now made the directories.
@@ -132,14 +132,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         tend(&mut nodes, &mut dead, !args.no_restart);
     }
-    stop_nodes(&mut nodes, &handle, &lock);
+    stop_nodes(&mut nodes, &file, &handle, &lock);
     Ok(())
 }
 
 /// Leaves the folder fit to be copied.
-fn stop_nodes(nodes: &mut LocalNodes, folder: &OpenFolder, lock: &File) {
+fn stop_nodes(nodes: &mut LocalNodes, file: &ClusterFile, folder: &OpenFolder, lock: &File) {
     nodes.kill_all();
-    copied::date_anew(&folder.own_path());
+    copied::date_anew(&folder.own_path(), file);
     if !folder.is_lost(lock) {
         copied::note_stopped(&folder.own_path());
     }

@@ -202,6 +202,24 @@ fn a_second_pass_over_a_stopped_folder_takes_no_file_for_unchanged() {
     assert!(skipped.is_empty(), "{skipped:?}");
 }
 
+/// As on an overlay that was mounted again, under its old number.
+#[test]
+fn a_folder_that_has_only_its_time_of_birth_may_have_been_moved() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (_first, _) = Background::start(folder, "up --dir first --nodes 1", "Ctrl-C");
+    succeeds(folder, "down --dir first");
+    let path = folder.join("first/up.json");
+    let mut owner: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    if !owner["born"].is_null() {
+        owner["inode"] = 1.into();
+    }
+    fs::write(path, owner.to_string()).unwrap();
+    crate::run::shell(folder, "cp first/program.toml kept; mv first renamed");
+    let (_second, _) = Background::start(folder, "up --dir renamed", "Ctrl-C");
+    crate::run::shell(folder, "cmp kept renamed/program.toml");
+}
+
 #[test]
 fn a_copy_runs_beside_its_original() {
     let folder = tempfile::tempdir().unwrap();
