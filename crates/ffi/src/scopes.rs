@@ -18,6 +18,9 @@ use holdfast::Greenlet;
 /// That of the next thread, which may get the stack of an earlier one.
 static FIRST_MARK: AtomicUsize = AtomicUsize::new(0x5c09_e5c0_0000_0000);
 
+/// With no limit on its size, the main thread's stack seems to reach down to the heap, where other fibers have theirs.
+const MOST_UNSEEN_BYTES: usize = 1 << 30;
+
 /// A word of a stack, and what it holds while a scope is there.
 #[derive(Clone, Copy)]
 struct Mark {
@@ -63,6 +66,8 @@ struct Scope {
     seen: Vec<usize>,
     /// For a scope in its maker's frame, the rest is not looked for while the thread has no other.
     stack_end: Option<usize>,
+    /// Its [`Stack::unseen_end`], if it has a `stack_end`.
+    unseen_end: usize,
     /// Its [`Stack::greenlet`], if its stack was walked when it began.
     greenlet: Option<Option<Greenlet>>,
     /// The frame that holds it, unless it lies off the stack.
@@ -98,20 +103,27 @@ struct Stack {
     /// They may not if they lie on several stacks, as in a signal's handler.
     do_frames_ascend: bool,
     end: usize,
+    /// That of the thread's stack, if they stop at a frame of it that has no unwind table. Otherwise `end`.
+    unseen_end: usize,
     /// The one whose start they end at.
     greenlet: Option<Greenlet>,
 }
 
 impl Stack {
     #[cold]
-    fn walk() -> Stack {
+    fn walk(scopes: &[Scope]) -> Stack {
         let mut frames = Vec::with_capacity(32);
         let greenlet = holdfast::walk_callers(&mut |end, return_address| {
             frames.push(Frame { end, return_address });
             true
         });
         let do_frames_ascend = frames.is_sorted_by_key(|it| it.end);
-        Stack { end: frames.last().map_or(0, |it| it.end), frames, do_frames_ascend, greenlet }
+        let (end, last) = frames.last().map_or((0, 0), |it| (it.end, it.return_address));
+        // Among greenlets, an unseen frame may hold another's mark.
+        let has_greenlets = greenlet.is_some() || scopes.iter().any(|it| it.greenlet.flatten().is_some());
+        let unseen_end = if has_greenlets { None } else { holdfast::end_of_unseen_frames(last) };
+        let unseen_end = unseen_end.filter(|it| it.wrapping_sub(end) < MOST_UNSEEN_BYTES).unwrap_or(end);
+        Stack { frames, do_frames_ascend, end, unseen_end, greenlet }
     }
 
     /// The start of the frame that holds this mark, and that frame.
@@ -132,15 +144,26 @@ impl Stack {
         let owner = self.owner(scope.mark).map(|it| it.1);
         match (scope.owner, scope.stack_end) {
             // Another fiber's mark may be left in bytes that one of these frames has not written.
-            (Some(_), _) => owner == scope.owner,
-            (None, Some(end)) => end == self.end,
-            (None, None) => owner.is_some(),
+            (Some(_), _) => owner == scope.owner || self.has_unseen(scope),
+            (None, Some(end)) => end <= self.unseen_end && self.end <= scope.unseen_end,
+            (None, None) => owner.is_some() || self.has_unseen(scope),
         }
+    }
+
+    /// Whether it lies in a frame beyond the walk's end.
+    fn has_unseen(&self, scope: &Scope) -> bool {
+        let is_in_frame = scope.owner.is_some() || scope.stack_end.is_none();
+        is_in_frame && (self.end..self.unseen_end).contains(&scope.mark.place) && scope.mark.is_there()
     }
 
     /// A function may follow a pointer before it makes its own `Using`, while another greenlet's mark is still in that place.
     fn newest<'a>(&self, scopes: &'a [Scope]) -> Option<&'a Scope> {
         let mut found = Vec::from_iter(scopes.iter().filter(|it| self.has(it)));
+        // On one stack, a scope in a deeper frame is newer. So a newer one above is that of a fiber whose stack is an array there.
+        if let Some(deeper) = found.iter().rposition(|it| self.owner(it.mark).is_some()) {
+            let newer = found.split_off(deeper);
+            found.extend(newer.into_iter().filter(|it| !self.has_unseen(it)));
+        }
         while let Some(newest) = found.pop() {
             if !found.iter().any(|older| newest.is_foreign_to(older)) {
                 return Some(newest);
@@ -166,6 +189,7 @@ impl Stack {
     /// Notes that the scope is one of this stack's.
     fn adopt(&self, scope: &mut Scope) {
         scope.stack_end = Some(self.end);
+        scope.unseen_end = self.unseen_end;
         scope.owner = self.owner(scope.mark).map(|it| it.1);
     }
 
@@ -213,12 +237,14 @@ pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies:
             outer: None,
             seen: Vec::new(),
             stack_end: None,
+            unseen_end: 0,
             greenlet: None,
             owner: None,
             trail: None,
         };
-        if let Some(oldest) = scopes.first_mut() {
-            let stack = Stack::walk();
+        if !scopes.is_empty() {
+            let stack = Stack::walk(scopes);
+            let oldest = &mut scopes[0];
             // To lie in some frame is not enough: a fiber's stack may be an array in it.
             if oldest.stack_end.is_none()
                 && stack.owner(oldest.mark).is_some_and(|it| it.1.end == oldest.frame)
@@ -233,7 +259,7 @@ pub unsafe extern "C" fn hf_scope_begin(place: *mut usize, frame: usize, copies:
             scope.outer = scopes.iter().rfind(|it| stack.surely_has(it)).map(|it| it.mark.value);
         } else if !(floor..frame).contains(&mark.place) {
             // Its maker may return, and then nothing shows its stack.
-            Stack::walk().begin(&mut scope);
+            Stack::walk(scopes).begin(&mut scope);
         }
         scopes.push(scope);
         Arc::into_raw(own.clone()).cast()
@@ -266,7 +292,7 @@ pub extern "C" fn hf_scope_slot() -> *const c_void {
 #[cold]
 fn find_by_stack() -> usize {
     with_own_scopes(|_, scopes| {
-        let own = if scopes.is_empty() { None } else { Stack::walk().newest(scopes) };
+        let own = if scopes.is_empty() { None } else { Stack::walk(scopes).newest(scopes) };
         // A fiber that has none, such as a generator, uses its thread's.
         own.or(innermost(scopes)).map_or(0, |it| it.copies)
     })

@@ -105,11 +105,18 @@ fn search_stack() -> bool {
         has_found_body = _Unwind_FindEnclosingFunction(last) == as_body as *const () as usize;
         !has_found_body
     });
+    has_found_body
+        || greenlet.is_none() && end_of_unseen_frames(last).is_some_and(|end| may_hold_mark(last_frame..end))
+}
+
+/// The end of the thread's stack, if that is in use and a walk of the callers has stopped short of it, at this return address.
+pub fn end_of_unseen_frames(last: usize) -> Option<usize> {
     // A thread's first frame returns nowhere, and that of `makecontext` to the first byte of a function.
-    let saw_all_frames = greenlet.is_some() || last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last;
-    // Otherwise it has met the start of another kind of fiber, or code that was compiled without unwind tables.
-    let has_mark = |stack: ThreadStack| stack.is_in_use() && may_hold_mark(last_frame..stack.end());
-    has_found_body || !saw_all_frames && ThreadStack::get().is_some_and(has_mark)
+    if last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last {
+        return None;
+    }
+    // It has met the start of another kind of fiber, or code that was compiled without unwind tables.
+    ThreadStack::get().filter(|stack| stack.is_in_use()).map(ThreadStack::end)
 }
 
 /// Memory that cannot be read may.

@@ -148,6 +148,8 @@ fn each_fiber_follows_pointers_through_its_own_section() {
         run(&cluster, &binary, &["fibers_keep_their_sections_apart"]);
         run(&cluster, &binary, &["a_fiber_with_no_section_uses_its_threads"]);
         run(&cluster, &binary, &["a_fiber_that_is_being_destroyed_runs_no_further_try"]);
+        run(&cluster, &binary, &["a_frame_with_no_unwind_table_hides_no_scope"]);
+        run(&cluster, &binary, &["nor_does_it_join_two_fibers"]);
         known_issue("using-across-await", "is_in_own_section", || {
             run(&cluster, &binary, &["so_do_coroutines"]);
         });

@@ -147,6 +147,62 @@ static void the_newer_of_two_kept_scopes_wins() {
   CHECK(account->balance == 0);
 }
 
+// As from a JIT, or from C that was compiled with -fno-asynchronous-unwind-tables.
+extern "C" void call_without_table(void (*)(const void *), const void *);
+asm(R"(.pushsection .text
+.globl call_without_table
+call_without_table:
+  push %rax
+  xchg %rdi, %rsi
+  call *%rsi
+  pop %rax
+  ret
+.popsection)");
+
+static void beyond_the_walk(const std::function<void()> &callback) {
+  call_without_table([](const void *it) { (*static_cast<const std::function<void()> *>(it))(); }, &callback);
+}
+
+static void check_scope_is(Section &section) {
+  const Ptr<Account> account(fresh(8));
+  account->balance = 10;
+  CHECK(section.load(account).balance == 10);
+}
+
+// Makes every order of frames with no table, scopes in frames, and scopes on the heap.
+static void nest(int levels, Section *newest) {
+  if (newest) check_scope_is(*newest);
+  if (levels == 0) return;
+  beyond_the_walk([=] { nest(levels - 1, newest); });
+  {
+    Kept in_frame;
+    nest(levels - 1, &in_frame.section);
+  }
+  std::unique_ptr<Kept> kept = begin_far_down();
+  nest(levels - 1, &kept->section);
+  kept.reset();
+  beyond_the_walk([&] { kept = begin_far_down(); });
+  nest(levels - 1, &kept->section);
+}
+
+static void a_frame_with_no_unwind_table_hides_no_scope() { nest(4, nullptr); }
+
+// Their walks end as Boost's do, and their stacks lie in the thread's.
+static void nor_does_it_join_two_fibers() {
+  char within_threads[sizeof stacks_apart];
+  const auto nest_two = [] {
+    Kept outer;
+    yield(), check_scope_is(outer.section);
+    {
+      Kept inner;
+      yield(), check_scope_is(inner.section);
+    }
+    yield(), check_scope_is(outer.section);
+  };
+  work = [=] { beyond_the_walk(nest_two); };
+  for (int round = 0; round < 30; ++round) start_fibers(within_threads), work(), finish_fibers();
+}
+
 // Calls `at_bottom` below so many frames, with a scope in every `step`th.
 __attribute__((noinline)) static void descend(Section &section, int levels, int step, const std::function<void()> &at_bottom) {
   if (levels == 0) return at_bottom();
@@ -252,5 +308,5 @@ static void so_do_coroutines() {
 
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
      CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(a_scope_searches_its_stack_once),
-     CASE(nested_scopes_take_memory_in_proportion),
+     CASE(nested_scopes_take_memory_in_proportion), CASE(a_frame_with_no_unwind_table_hides_no_scope), CASE(nor_does_it_join_two_fibers),
      CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
