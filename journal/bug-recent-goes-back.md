@@ -14,4 +14,4 @@ A new stamp also replaces the one that was shared before it was asked for, even 
 
 **Cost.** After a restart of all nodes, or a cut from them, the next recent section takes a new moment, and so needs the root and its pages' homes. Until the root answers, cached pages are read as before.
 
-**Test.** `nor_does_a_recent_moment`.
+**Tests.** `nor_does_a_recent_moment` and `a_lower_stamp_replaces_only_the_one_from_before_it_was_asked_for`.

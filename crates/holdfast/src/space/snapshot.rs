@@ -203,3 +203,19 @@ impl AsyncSection {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lower_stamp_replaces_only_the_one_from_before_it_was_asked_for() {
+        let recent = RecentMoment::default();
+        let advance = |before, stamp| {
+            recent.advance(before, Moment { stamp: Time(stamp), asked_at: Now::from_nanos(1) });
+            recent.get().unwrap().stamp.0
+        };
+        assert_eq!([advance(0, 20), advance(0, 10), advance(0, 30)], [20, 20, 30]);
+        assert_eq!(advance(30, 5), 5);
+    }
+}

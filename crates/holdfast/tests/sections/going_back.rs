@@ -77,7 +77,6 @@ fn nor_does_a_snapshot() {
     });
 }
 
-/// A read-only key's stamps begin anew, so the later moment has the lower stamp.
 #[test]
 fn nor_does_a_recent_moment() {
     const LONG: Duration = Duration::from_secs(600);
