@@ -6,8 +6,10 @@
 
 **Cause.** `force` looks twice, 2 s apart, and refused if the root had no leader at the second look. The root is handed back to its usual leader some seconds after a start.
 
-**Fix.** The second look waits up to 15 s for the root, unless the root itself is to be forced on.
+**Fix.** The second look waits up to 15 s for the root, unless the root itself is to be forced on. If it had to wait, `force` gives the homes their time again, and looks once more.
+
+**A first fix** acted on the first look that showed the root. Another model cut the nodes apart for 10 s during a repair, which then seemed to have ended, and the backup had 40 of 128 MiB zeroed that other disks had. The root's return now also starts the wait for repairs afresh.
 
 **Cost.** With `--homes` beside a root that is lost, that refusal comes 15 s later.
 
-**Test.** The case `force-meets-handover`, which cuts the root's nodes off between the looks.
+**Tests.** The cases `force-meets-handover`, which cuts the root's nodes off between the looks, and `force-after-cut-zeroes-pages`.

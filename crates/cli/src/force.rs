@@ -172,9 +172,6 @@ fn force_some(
     let mut survey = look_until(wait_for_root, has_root, || survey_all(args, cluster, surveyor))?;
     let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
-        // A group that is without a leader for this long is not merely holding an election.
-        thread::sleep(layout.timing.timers().probation);
-        crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
         let still_stuck =
             |survey: &Survey| leaderless(layout, survey, |group| stuck.iter().any(|it| it.group == group));
         // A root that is not about to be forced on may be in the middle of a handover.
@@ -182,7 +179,20 @@ fn force_some(
             None => true,
             Some(first) => has_root(survey) || first.group == GroupId::Root && wait_for_root.is_zero(),
         };
-        survey = look_until(ELECTION_TIMEOUT, is_clear, || survey_all(args, cluster, surveyor))?;
+        loop {
+            // A group that is without a leader for this long is not merely holding an election.
+            thread::sleep(layout.timing.timers().probation);
+            crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
+            survey = survey_all(args, cluster, surveyor)?;
+            if is_clear(&survey) {
+                break;
+            }
+            // What has held up the root may have held up the homes' elections and repairs, so those get their time again.
+            survey = look_until(ELECTION_TIMEOUT, is_clear, || survey_all(args, cluster, surveyor))?;
+            if !is_clear(&survey) {
+                break;
+            }
+        }
         stuck = still_stuck(&survey);
     }
     let mut salvaged = Box::new(survey.view.clone());
