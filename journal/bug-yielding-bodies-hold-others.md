@@ -20,4 +20,7 @@ A suspended first try keeps its *turn* at the line for a quarter of a second, ag
 **Why it is open.** None was kept, for reasons that come from the code and were not measured. To list first tries adds an allocation to every writing section, and a first try that stands aside also gives up its place among the program's tries in flight.
 With the rule for all retries, a body that begins a section of its own loses its claims in every try, whatever lines the two use, so it could starve. A fix should have only those siblings stand aside that hold a turn or a claim, and only once a home has said that this section is queued. The coordinator knows both, but not a first try's thread.
 
-**Test.** `programs_whose_bodies_yield_hold_up_nobody_for_long`, expected to fail.
+**Calls.** A model reading the fixes for fibers found that one thread is enough if its other fiber makes calls: they took 2 to 4 s, in 0.2.0 too.
+By the code, a call that is sent to an executor has no sibling stand aside, so the executor waits until the suspended retry's claim lapses. No fix was tried.
+
+**Tests.** `programs_whose_bodies_yield_hold_up_nobody_for_long` and `nor_does_one_hold_up_its_own_threads_calls`, expected to fail.

@@ -148,6 +148,28 @@ fn programs_whose_bodies_yield_hold_up_nobody_for_long() {
     });
 }
 
+/// As with two fibers: one makes a call whenever the other's body yields.
+#[test]
+fn nor_does_one_hold_up_its_own_threads_calls() {
+    const BOUND: Duration = Duration::from_secs(2);
+    let (_cluster, space) = start();
+    let procedure = space.define("bump", |section, (): &()| bump(section, at(0), 1)).unwrap();
+    let mut section = space.begin().unwrap();
+    let (end, mut longest) = (Instant::now() + BOUND * 5, Duration::ZERO);
+    while Instant::now() < end && longest < BOUND {
+        let result = bump(&mut section, at(0), 1);
+        let began = Instant::now();
+        _ = procedure.call(at(0), &());
+        longest = longest.max(began.elapsed());
+        if section.finish(result.is_ok()) != Ok(false) {
+            section = space.begin().unwrap();
+        }
+    }
+    holdfast_known::known_race("yielding-bodies-hold-others", "a call waited", || {
+        assert!(longest < BOUND, "a call waited for {longest:?}")
+    });
+}
+
 #[test]
 fn a_retry_that_hangs_holds_up_nobody_for_good() {
     let (cluster, space) = start();
