@@ -9,7 +9,7 @@
 **Fix.** `run` knows Boost's two types by name, drops the try, and lets the exception out at once. `call` does not run its body again, and lets it out however the call has ended.
 The library is not told, so a call that had met a busy line may still take effect, whole, in an executor.
 
-**What it leaves.** Another library's exception for this purpose cannot be told from a program's own. Plain sections are unchanged: they can yield only inside a `HOLDFAST_PURE` function, which was not tried.
+**What it leaves.** Another library's exception for this purpose cannot be told from a program's own. Plain sections had [the same fault](bug-forced-unwind-in-plain.md).
 
 **Cost.** Two comparisons of names for each exception that leaves a body.
 

@@ -164,8 +164,12 @@ impl Stack {
             let newer = found.split_off(deeper);
             found.extend(newer.into_iter().filter(|it| !self.has_unseen(it)));
         }
+        // A frame that did not make the first scope may hold its fiber's stack, and that does change.
+        let is_callers = |scope: &Scope| {
+            scope.stack_end.is_some() || self.owner(scope.mark).is_some_and(|it| it.1.end == scope.frame)
+        };
         while let Some(newest) = found.pop() {
-            if !found.iter().any(|older| newest.is_foreign_to(older)) {
+            if !found.iter().any(|older| newest.is_foreign_to(older) && is_callers(older)) {
                 return Some(newest);
             }
         }

@@ -79,6 +79,12 @@ fn a_pure_functions_result_does_not_outlive_its_section() {
 }
 
 #[test]
+fn a_fiber_may_be_destroyed_in_a_pure_function() {
+    run_limit("a_destroyed_fibers_section_runs_no_further_try");
+    known_issue("forced-unwind-in-plain", "tries == 1", || run_limit("nor_does_its_call"));
+}
+
+#[test]
 fn what_a_committed_section_printed_outlasts_its_process() {
     known_issue("output-lost-at-commit", "has_receipt", || {
         run_limit("what_a_committed_section_printed_outlasts_its_process")

@@ -150,6 +150,7 @@ fn each_fiber_follows_pointers_through_its_own_section() {
         run(&cluster, &binary, &["a_fiber_that_is_being_destroyed_runs_no_further_try"]);
         run(&cluster, &binary, &["a_frame_with_no_unwind_table_hides_no_scope"]);
         run(&cluster, &binary, &["nor_does_it_join_two_fibers"]);
+        run(&cluster, &binary, &["a_body_may_copy_a_fibers_stack_back_into_its_callers_frame"]);
         known_issue("using-across-await", "is_in_own_section", || {
             run(&cluster, &binary, &["so_do_coroutines"]);
         });

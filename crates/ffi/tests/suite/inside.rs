@@ -59,6 +59,11 @@ fn gdb_follows_a_ptr() {
 }
 
 #[test]
+fn gdb_sees_a_sections_writes_after_link_time_optimisation() {
+    check_in_gdb("clang++ -std=c++17 -g -O2 -flto", "gdb_optimised", "holdfast");
+}
+
+#[test]
 fn thread_sanitizer_reports_only_real_races() {
     let cluster = Cluster::start(1, 2);
     for compiler in ["g++ -O1", "clang++ -std=c++17"] {

@@ -147,6 +147,24 @@ static void the_newer_of_two_kept_scopes_wins() {
   CHECK(account->balance == 0);
 }
 
+static void a_body_may_copy_a_fibers_stack_back_into_its_callers_frame() {
+  char within_threads[sizeof stacks_apart];
+  work = [] {
+    Section section(ours());
+    const holdfast::Using scope(section);
+    swapcontext(&fibers[1], &fibers[0]);
+  };
+  start_fibers(within_threads);
+  is_done[2] = true, running = 1;
+  swapcontext(&fibers[0], &fibers[1]);
+  std::memcpy(stacks_apart, within_threads, MIB);
+  std::memset(within_threads, 0, MIB);
+  const Ptr<Account> account(fresh(8));
+  ours().run([&](Section &) { std::memcpy(within_threads, stacks_apart, MIB), account->balance = 10; });
+  CHECK(peek(account.addr()) == 10);
+  swapcontext(&fibers[0], &fibers[1]);
+}
+
 // As from a JIT, or from C that was compiled with -fno-asynchronous-unwind-tables.
 extern "C" void call_without_table(void (*)(const void *), const void *);
 asm(R"(.pushsection .text
@@ -308,5 +326,6 @@ static void so_do_coroutines() {
 
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
      CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(a_scope_searches_its_stack_once),
+     CASE(a_body_may_copy_a_fibers_stack_back_into_its_callers_frame),
      CASE(nested_scopes_take_memory_in_proportion), CASE(a_frame_with_no_unwind_table_hides_no_scope), CASE(nor_does_it_join_two_fibers),
      CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))

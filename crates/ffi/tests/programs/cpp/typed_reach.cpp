@@ -105,6 +105,11 @@ static void a_last_array_goes_on_to_the_end_of_its_block() {
 struct OfHundred {
   long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j);
 };
+struct OfHundredAndRest {
+  long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j), rest[];
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<OfHundredAndRest> = true;
 struct OfMore {
   long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j), TEN(k);
 };
@@ -118,6 +123,7 @@ static void an_exempt_struct_may_have_any_number_of_fields() {
   const Ptr<OfMore> more(fresh(sizeof(OfMore)));
   ours().run([=](Section &) { hundred->j9 = 1, more->k9 = 2; });
   CHECK(peek(hundred.addr() + 8 * 99) == 1 && peek(more.addr() + 8 * 109) == 2);
+  CHECK(ours().run([=](Section &) { return Ptr<OfHundredAndRest>(hundred.addr())->j9; }) == 1);
 }
 
 static void an_array_of_one_may_be_just_that() {

@@ -1,9 +1,10 @@
-// Limits of plain sections. Each case demands what a user might hope for, and fails.
+// Limits of plain sections. Each case demands what a user might hope for, and all but the destroyed fiber's section fail.
 #include <sys/wait.h>
 
 #include <fstream>
 #include <functional>
 #include <mutex>
+#include <thread>
 
 #include "common.hpp"
 
@@ -62,6 +63,34 @@ static void nor_do_the_elements_of_a_vector_that_is_kept_empty() try {
 } catch (int) {
 }
 
+// Boost throws this in a suspended fiber that is being destroyed.
+namespace boost::context::detail {
+struct forced_unwind {};
+}
+
+HOLDFAST_PURE static void be_destroyed_after_a_rivals_write(long *stock, int *tries) {
+  if (++*tries == 1) std::thread(poke, reinterpret_cast<hf_addr>(stock), 100).join();
+  throw boost::context::detail::forced_unwind();
+}
+
+template <class Run>
+static void check_destroyed_fiber(Run run) {
+  plain::use(ours());
+  long *const stock = reinterpret_cast<long *>(fresh(8));
+  int tries = 0;
+  THROWS(boost::context::detail::forced_unwind, run(stock, [stock, count = &tries] { --*stock, be_destroyed_after_a_rivals_write(stock, count); }));
+  CHECK(peek(reinterpret_cast<hf_addr>(stock)) == 100);
+  CHECK(tries == 1);
+}
+
+static void a_destroyed_fibers_section_runs_no_further_try() {
+  check_destroyed_fiber([](long *, auto body) { atomically(body); });
+}
+
+static void nor_does_its_call() {
+  check_destroyed_fiber([](long *stock, auto body) { plain::call(stock, body); });
+}
+
 static void what_a_committed_section_printed_outlasts_its_process() {
   long *const count = reinterpret_cast<long *>(fresh(8));
   if (fork() == 0) {
@@ -104,5 +133,6 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
 
 MAIN(CASE(what_went_by_way_of_a_standard_variable_is_somewhere), CASE(a_pure_functions_result_does_not_outlive_its_section),
      CASE(a_text_that_went_by_a_standard_parameter_is_somewhere), CASE(a_text_that_was_exchanged_and_converted_is_somewhere),
+     CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
      CASE(nor_do_the_elements_of_a_vector_that_is_kept_empty), CASE(a_lock_works_or_throws), CASE(a_debug_build_refuses_a_step_into_the_next_block),
      CASE(what_was_moved_in_before_an_exception_is_somewhere), CASE(what_a_committed_section_printed_outlasts_its_process))
