@@ -12,6 +12,6 @@ The finder's random programs had 4,405 of 98,876 reads refused before. Now none 
 **Cost.** A walk that does not end at a greenlet's start looks up its last frame, and makes a system call if that is no known start, as on a Boost fiber. That was not timed. Accesses in scopes that such a frame separates each walk the stack.
 
 **What it leaves,** by reasoning. Nothing changes while a scope is known to be a greenlet's, since the unseen frames may then hold another's mark. Nor does it more than 1 GiB down a stack.
-Fibers whose walks stop short, and whose stacks are arrays in the thread's, are told apart only by scopes in their frames. With a `Using` on the heap the newest wins, as in 0.2.0.
+On fibers it is [still open](bug-tableless-frame-on-fiber.md), and this fix [joined some of Boost's](bug-unseen-frames-join-fibers.md).
 
 **Test.** `cpp::each_fiber_follows_pointers_through_its_own_section`, in its case `a_frame_with_no_unwind_table_hides_no_scope`. The next, `nor_does_it_join_two_fibers`, passed before too.

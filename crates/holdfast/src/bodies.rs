@@ -116,7 +116,15 @@ pub fn end_of_unseen_frames(last: usize) -> Option<usize> {
         return None;
     }
     // It has met the start of another kind of fiber, or code that was compiled without unwind tables.
-    ThreadStack::get().filter(|stack| stack.is_in_use()).map(ThreadStack::end)
+    ThreadStack::get().filter(|stack| stack.is_in_use() && !is_end_of_boost_fiber(last)).map(ThreadStack::end)
+}
+
+/// A Boost fiber's first frame returns to `xor %rdi, %rdi; call _exit; hlt`, which may follow an `endbr64`.
+fn is_end_of_boost_fiber(code: usize) -> bool {
+    let mut bytes = [0; 13];
+    let len = unsure_memory::read(code, &mut bytes);
+    let bytes = bytes[..len].strip_prefix(&[0xf3, 0x0f, 0x1e, 0xfa]).unwrap_or(&bytes[..len]);
+    matches!(bytes, [0x48, 0x31, 0xff, 0xe8, _, _, _, _, 0xf4, ..])
 }
 
 /// Memory that cannot be read may.

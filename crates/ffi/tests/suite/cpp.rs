@@ -151,6 +151,12 @@ fn each_fiber_follows_pointers_through_its_own_section() {
         run(&cluster, &binary, &["a_frame_with_no_unwind_table_hides_no_scope"]);
         run(&cluster, &binary, &["nor_does_it_join_two_fibers"]);
         run(&cluster, &binary, &["a_body_may_copy_a_fibers_stack_back_into_its_callers_frame"]);
+        run(&cluster, &binary, &["boosts_fibers_may_lie_within_their_thread"]);
+        for case in ["nor_does_it_hide_one_on_a_fiber", "so_may_others_whose_start_is_unknown"] {
+            known_issue("tableless-frame-on-fiber", "section.load(account).balance == 10", || {
+                run(&cluster, &binary, &[case]);
+            });
+        }
         known_issue("using-across-await", "is_in_own_section", || {
             run(&cluster, &binary, &["so_do_coroutines"]);
         });

@@ -205,7 +205,7 @@ static void nest(int levels, Section *newest) {
 
 static void a_frame_with_no_unwind_table_hides_no_scope() { nest(4, nullptr); }
 
-// Their walks end as Boost's do, and their stacks lie in the thread's.
+// Their walks stop short, and their stacks lie in the thread's.
 static void nor_does_it_join_two_fibers() {
   char within_threads[sizeof stacks_apart];
   const auto nest_two = [] {
@@ -219,6 +219,51 @@ static void nor_does_it_join_two_fibers() {
   };
   work = [=] { beyond_the_walk(nest_two); };
   for (int round = 0; round < 30; ++round) start_fibers(within_threads), work(), finish_fibers();
+}
+
+static void nor_does_it_hide_one_on_a_fiber() {
+  work = [] {
+    Kept outer;
+    std::unique_ptr<Kept> inner;
+    beyond_the_walk([&] { inner = begin_far_down(); });
+    check_scope_is(inner->section);
+  };
+  start_fibers(stacks_apart), is_done[2] = true, finish_fibers();
+}
+
+// The function's frame looks like a Boost fiber's first, so it must not return.
+extern "C" void start_as_boost_does(void (*)());
+asm(R"(.pushsection .text
+.globl start_as_boost_does
+start_as_boost_does:
+  push %rax
+  lea 1f(%rip), %rax
+  push %rax
+  jmp *%rdi
+1:
+  xor %rdi, %rdi
+  call _exit@PLT
+  hlt
+.popsection)");
+
+static void keep_one_on_the_heap() {
+  const auto kept = begin_far_down();
+  yield(), check_scope_is(kept->section);
+}
+
+static void keep_them_on_stacks_within_the_threads() {
+  char within_threads[sizeof stacks_apart];
+  for (int round = 0; round < 30; ++round) start_fibers(within_threads), finish_fibers();
+}
+
+static void boosts_fibers_may_lie_within_their_thread() {
+  work = [] { start_as_boost_does([] { keep_one_on_the_heap(), is_done[running] = true, yield(); }); };
+  keep_them_on_stacks_within_the_threads();
+}
+
+static void so_may_others_whose_start_is_unknown() {
+  work = [] { beyond_the_walk(keep_one_on_the_heap); };
+  keep_them_on_stacks_within_the_threads();
 }
 
 // Calls `at_bottom` below so many frames, with a scope in every `step`th.
@@ -327,5 +372,6 @@ static void so_do_coroutines() {
 MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
      CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(a_scope_searches_its_stack_once),
      CASE(a_body_may_copy_a_fibers_stack_back_into_its_callers_frame),
+     CASE(nor_does_it_hide_one_on_a_fiber), CASE(boosts_fibers_may_lie_within_their_thread), CASE(so_may_others_whose_start_is_unknown),
      CASE(nested_scopes_take_memory_in_proportion), CASE(a_frame_with_no_unwind_table_hides_no_scope), CASE(nor_does_it_join_two_fibers),
      CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
