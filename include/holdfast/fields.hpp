@@ -262,6 +262,12 @@ inline constexpr bool has_elements = Braces <= 100;
 template <class T, std::size_t Braces, class... More>
 inline constexpr bool has_elements<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template exceed<T, More...>())> = false;
 
+// Whether an element follows the last that can be counted, even a flexible array.
+template <class T, class = void>
+inline constexpr bool has_over_hundred = true;
+template <class T>
+inline constexpr bool has_over_hundred<T, decltype(Rivals<T>::choose({HOLDFAST_LIST(HOLDFAST_BRACES, 90, 10), {}}))> = false;
+
 // GCC initialises no struct at all whose flexible array's elements have a constructor or a default value.
 template <class T>
 inline constexpr bool takes_no_list = !is_initialised_by<T, 0> && has_elements<T, 1>;

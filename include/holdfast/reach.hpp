@@ -36,8 +36,8 @@ constexpr bool may_have_anonymous_member(std::index_sequence<Nth...>) {
 template <class T, bool is_exempt>
 constexpr bool can_take_apart() {
   if constexpr (lists_fields<T> || !is_exempt || !shows_fields<T>()) return shows_fields<T>();
-  // A flexible array may follow the last field that can be counted.
-  else return count_elements<T>() < 100 && !may_have_anonymous_member<T>(std::make_index_sequence<count_elements<T>()>());
+  else if constexpr (count_elements<T>() == 100) return !has_over_hundred<T> && !may_have_anonymous_member<T>(std::make_index_sequence<100>());
+  else return !may_have_anonymous_member<T>(std::make_index_sequence<count_elements<T>()>());
 }
 
 template <bool is_exempt, bool is_union, class... Fields>

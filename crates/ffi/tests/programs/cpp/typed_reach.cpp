@@ -110,6 +110,11 @@ struct OfHundredAndRest {
 };
 template <>
 inline constexpr bool holdfast::allow_pointers<OfHundredAndRest> = true;
+struct HundredthIsOfOne {
+  long count, a1, a2, a3, a4, a5, a6, a7, a8, TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j), stops[1];
+};
+template <>
+inline constexpr bool holdfast::allow_pointers<HundredthIsOfOne> = true;
 struct OfMore {
   long TEN(a), TEN(b), TEN(c), TEN(d), TEN(e), TEN(f), TEN(g), TEN(h), TEN(i), TEN(j), TEN(k);
 };
@@ -124,6 +129,9 @@ static void an_exempt_struct_may_have_any_number_of_fields() {
   ours().run([=](Section &) { hundred->j9 = 1, more->k9 = 2; });
   CHECK(peek(hundred.addr() + 8 * 99) == 1 && peek(more.addr() + 8 * 109) == 2);
   CHECK(ours().run([=](Section &) { return Ptr<OfHundredAndRest>(hundred.addr())->j9; }) == 1);
+  const Ptr<HundredthIsOfOne> route(fresh(8 * 800));
+  poke(route.addr(), 700), poke(route.addr() + 8 * 799, 5);
+  CHECK(ours().run_read_only([=](Section &) { return (&route->stops[0])[route->count]; }) == 5);
 }
 
 static void an_array_of_one_may_be_just_that() {
