@@ -10,7 +10,7 @@
 
 A reader of that fix showed that a stopped folder which was also renamed got new keys, if the mount had its old number. `up` now takes an equal time of birth for a possible move.
 
-**Cost.** A copy into a folder that was made in the same instant as its original (`mkdir a b`) passes for that, once it is put at its path. Under `run --disks` it then takes the disks, and the original is refused meanwhile.
+**Cost.** [twin-takes-disks](bug-twin-takes-disks.md).
 
 **What cannot be told.** On a file system that keeps neither inodes nor times of birth, a remount is just like a copy that was put back. So it is if a folder that was not stopped in order is renamed as well. The refusal then names the way on.
 

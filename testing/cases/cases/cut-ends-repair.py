@@ -1,0 +1,32 @@
+"""Two disks lack the same pages, and the third has those but lacks others. In the salvage the third is cut off from the two, but answers the
+operator. The root keeps its majority. `force` must not give up pages that a disk has. In the control there is no cut."""
+from cases.damaged_disks import MIBS, answering, damage, is_checkpointed
+from lab import *
+
+KNOWN = ("cut-ends-repair", "force gave up pages")
+RACE = True
+
+
+def main(turn: int) -> None:
+    cluster = Cluster(3, homes=1, options=["--log-limit", "16MiB"]).found()
+    write_labelled(cluster, MIBS)
+    with Space(cluster.file, 20_000) as space:
+        for _ in range(200):  # until only checkpoints have that data
+            space.write([MIBS * MIB], os.urandom(MIB))
+    need(within(60, lambda: all(is_checkpointed(cluster.dir(node)) for node in range(3))), "the logs still have the data")
+    cluster.stop_all()
+    for node, first in enumerate([10_000, 0, 0]):
+        damage(cluster.dir(node), range(first, first + 10_000))
+    cluster.command("force --out salvage.toml")
+    os.mkdir("spare")
+    cluster.file, cluster.options = "salvage.toml", ["--copy-to", "spare"]
+    for node in range(3):
+        shell(f"{' '.join(on(node))} tc qdisc add dev eth0 root tbf rate 100mbit burst 256k latency 100ms")
+        cluster.start(node)
+    need(within(120, lambda: answering(cluster) == [0, 1, 2]), "the salvage's nodes did not start")
+    need(within(30, lambda: cluster.status()["root"]["leader"] is not None), "the root has no leader")
+    if FAULT:
+        partition([0], [1, 2])
+    done = cluster.command("force --accept-loss", 60)
+    lost = re.findall(r"(\d+) of its pages are damaged", done.stdout)
+    promise(done.returncode or not lost, f"force gave up pages that an answering disk has: {lost}")
