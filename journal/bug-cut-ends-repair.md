@@ -1,4 +1,4 @@
-# cut-ends-repair: `force` takes a cut for the end of a repair (open)
+# cut-ends-repair: `force` takes a cut for the end of a repair
 
 **Found by** a model reading the fix of [force-meets-handover](bug-force-meets-handover.md), and staged by the model that made that fix.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `force` [waits until no repair has got further for 5 s](bug-force-outruns-repair.md). It does not ask whether the replicas can reach each other.
 
-**Why it is open.** It was found late, and no fix was tried. `force` could refuse while a damaged replica does not hear a node that answers.
+**Fix.** Each status lists the peers that the node has just heard. The 5 s count only while each damaged replica and the group's other hosts that answer hear each other. After 30 s with no progress beside such a cut, `force` refuses and names the two nodes.
+Nodes of one machine, and those that have left the group, are not probed, so a cut to those is not seen.
 
-**Test.** The case `cut-ends-repair`. It is expected to fail.
+**Cost.** That refusal, also on a link that keeps falling silent for half a second.
+
+**Test.** The case `cut-ends-repair`, which fails without the fix. It also demands that nothing is given up once the link is mended.

@@ -8,6 +8,6 @@ This covers force-outruns-repair and lender-lends-nothing. A model checking a re
 
 **Fix.** In a salvage, repairs run without a root. `force` [waits](../crates/cli/src/repairs.rs) until none has got further for 5 s, before it says what is lost or forces anything.
 
-**Cost.** 5 s more where damage remains. A link that stands still for that long in mid-repair still passes for its end.
+**Cost.** 5 s more where damage remains. [A cut](bug-cut-ends-repair.md) does not pass for the end.
 
 **Tests.** The cases force-outruns-repair and lender-lends-nothing.

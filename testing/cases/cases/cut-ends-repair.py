@@ -3,8 +3,7 @@ operator. The root keeps its majority. `force` must not give up pages that a dis
 from cases.damaged_disks import MIBS, answering, damage, is_checkpointed
 from lab import *
 
-KNOWN = ("cut-ends-repair", "force gave up pages")
-RACE = True
+LIMIT_S = 600
 
 
 def main(turn: int) -> None:
@@ -27,6 +26,11 @@ def main(turn: int) -> None:
     need(within(30, lambda: cluster.status()["root"]["leader"] is not None), "the root has no leader")
     if FAULT:
         partition([0], [1, 2])
-    done = cluster.command("force --accept-loss", 60)
+    done = cluster.command("force --accept-loss", 200)
     lost = re.findall(r"(\d+) of its pages are damaged", done.stdout)
     promise(done.returncode or not lost, f"force gave up pages that an answering disk has: {lost}")
+    if done.returncode:
+        promise("Mend their link" in done.stdout, f"force failed: {done.stdout}")
+        partition()
+        done = cluster.command("force --accept-loss", 200)
+        promise(not done.returncode and "pages are damaged" not in done.stdout, f"once the link was mended: {done}")
