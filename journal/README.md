@@ -177,8 +177,9 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [every-copy-is-old](bug-every-copy-is-old.md), [every-section-needs-the-root](bug-every-section-needs-the-root.md), [exception-drops-moved-data](bug-exception-drops-moved-data.md),
 [executor-saturates](bug-executor-saturates.md), [fenced-too-often](bug-fenced-too-often.md), [few-busy-lines](bug-few-busy-lines.md),
 [fiber-refuses-scheduler](bug-fiber-refuses-scheduler.md), [fiber-writes-to-other-section](bug-fiber-writes-to-other-section.md),
-[first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [full-backup-does-not-fit](bug-full-backup-does-not-fit.md),
-[greenlet-starves](bug-greenlet-starves.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
+[first-element-reads-all](bug-first-element-reads-all.md), [first-release-not-told](bug-first-release-not-told.md), [forced-unwind-in-plain](bug-forced-unwind-in-plain.md),
+[full-backup-does-not-fit](bug-full-backup-does-not-fit.md), [go-back-attached](bug-go-back-attached.md), [greenlet-starves](bug-greenlet-starves.md),
+[greenlets-reuse-marks](bug-greenlets-reuse-marks.md), [half-refilled-pair-waits](bug-half-refilled-pair-waits.md), [handshake-cpu](bug-handshake-cpu.md),
 [huge-block-in-doubt](bug-huge-block-in-doubt.md), [id-before-snapshot](bug-id-before-snapshot.md), [large-batch-unhedged](bug-large-batch-unhedged.md),
 [large-entry-stalls-node](bug-large-entry-stalls-node.md), [large-try-loses-on-full-disk](bug-large-try-loses-on-full-disk.md), [late-fenced-write](bug-late-fenced-write.md),
 [late-leader-has-no-heir](bug-late-leader-has-no-heir.md), [late-stamp-costs-try](bug-late-stamp-costs-try.md), [leak-refuses-note](bug-leak-refuses-note.md),
@@ -186,31 +187,35 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [loads-take-turns](bug-loads-take-turns.md), [local-pointers-in-space](bug-local-pointers-in-space.md), [lone-root-old-disk](bug-lone-root-old-disk.md),
 [loss-has-no-way-round](bug-loss-has-no-way-round.md), [lossy-program](bug-lossy-program.md), [machines-from-before-a-growth](bug-machines-from-before-a-growth.md),
 [many-arrays-crawl](bug-many-arrays-crawl.md), [many-frees-are-slow](bug-many-frees-are-slow.md), [missed-revocation](bug-missed-revocation.md),
-[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [node-memory-snapshot](bug-node-memory-snapshot.md),
-[old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md), [one-busy-line](bug-one-busy-line.md),
-[one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md), [open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md),
-[others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md), [output-lost-at-commit](bug-output-lost-at-commit.md),
-[overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md), [plain-section-aborts](bug-plain-section-aborts.md),
-[polled-typing-is-missed](bug-polled-typing-is-missed.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md), [program-oom-aborts](bug-program-oom-aborts.md),
-[ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md), [pure-function-misuse](bug-pure-function-misuse.md),
-[pure-result-refused](bug-pure-result-refused.md), [read-only-copy-moves](bug-read-only-copy-moves.md), [reader-floods](bug-reader-floods.md),
-[refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
+[narrow-leader](bug-narrow-leader.md), [narrow-link-repeats-reads](bug-narrow-link-repeats-reads.md), [nested-scopes-crawl](bug-nested-scopes-crawl.md),
+[node-memory-snapshot](bug-node-memory-snapshot.md), [old-disk-counts-as-empty](bug-old-disk-counts-as-empty.md), [old-roots-unchecked](bug-old-roots-unchecked.md),
+[one-busy-line](bug-one-busy-line.md), [one-wrong-replica-halts](bug-one-wrong-replica-halts.md), [open-metrics](bug-open-metrics.md),
+[open-mirror-counts-as-memory](bug-open-mirror-counts-as-memory.md), [others-wait-for-a-lost-home](bug-others-wait-for-a-lost-home.md), [outgoing-loss](bug-outgoing-loss.md),
+[output-lost-at-commit](bug-output-lost-at-commit.md), [overload](bug-overload.md), [plain-beside-callers](bug-plain-beside-callers.md),
+[plain-section-aborts](bug-plain-section-aborts.md), [polled-typing-is-missed](bug-polled-typing-is-missed.md), [procedure-sees-unsaved](bug-procedure-sees-unsaved.md),
+[program-oom-aborts](bug-program-oom-aborts.md), [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md),
+[pure-function-misuse](bug-pure-function-misuse.md), [pure-result-refused](bug-pure-result-refused.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
+[reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
 [retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [second-restore-is-lost](bug-second-restore-is-lost.md),
-[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-link-never-commits](bug-slow-link-never-commits.md),
-[slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stall-at-full-load](bug-stall-at-full-load.md),
-[stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md), [starved-reader-holds-writers](bug-starved-reader-holds-writers.md),
-[stolen-job-refused](bug-stolen-job-refused.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md), [throwing-calls-slow-others](bug-throwing-calls-slow-others.md),
-[twin-beside-old-disks](bug-twin-beside-old-disks.md), [twin-in-a-pair](bug-twin-in-a-pair.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md),
+[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-handover-fails](bug-slow-handover-fails.md),
+[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
+[stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
+[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
+[stopped-together-rsync-skips](bug-stopped-together-rsync-skips.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md),
+[tableless-frame-on-fiber](bug-tableless-frame-on-fiber.md), [throttled-leader-keeps-homes](bug-throttled-leader-keeps-homes.md),
+[throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [trap-refuses-shell](bug-trap-refuses-shell.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),
+[twin-in-a-pair](bug-twin-in-a-pair.md), [twin-takes-disks](bug-twin-takes-disks.md), [typed-copy-hides-pointer](bug-typed-copy-hides-pointer.md),
 [unchanged-then-fenced-write](bug-unchanged-then-fenced-write.md), [unchecked-closures](bug-unchecked-closures.md), [undeclared-state](bug-undeclared-state.md),
 [unfenced-sleeper](bug-unfenced-sleeper.md), [unsaved-job-needs-its-machines](bug-unsaved-job-needs-its-machines.md), [unseen-layout-change](bug-unseen-layout-change.md),
 [up-keeps-its-ports](bug-up-keeps-its-ports.md), [upload-shields-limping-leader](bug-upload-shields-limping-leader.md), [versions-lost-at-restart](bug-versions-lost-at-restart.md),
-[very-late-machine-failover](bug-very-late-machine-failover.md).
+[very-late-machine-failover](bug-very-late-machine-failover.md), [yielding-bodies-hold-others](bug-yielding-bodies-hold-others.md).
 
 **The others:**
-[add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md), [added-node-never-answers](bug-added-node-never-answers.md),
-[added-node-not-named](bug-added-node-not-named.md), [added-three](bug-added-three.md), [afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md),
-[alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md), [alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md),
-[array-destroy-late-write](bug-array-destroy-late-write.md), [attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
+[add-before-level-is-written](bug-add-before-level-is-written.md), [add-beside-calls](bug-add-beside-calls.md), [add-counts-machine-twice](bug-add-counts-machine-twice.md),
+[added-node-never-answers](bug-added-node-never-answers.md), [added-node-not-named](bug-added-node-not-named.md), [added-three](bug-added-three.md),
+[afresh-after-replace](bug-afresh-after-replace.md), [all-empty](bug-all-empty.md), [alloc-beside-a-late-home](bug-alloc-beside-a-late-home.md),
+[alloc-waits-behind-doubt](bug-alloc-waits-behind-doubt.md), [array-destroy-late-write](bug-array-destroy-late-write.md),
+[attach-binds-dying-history](bug-attach-binds-dying-history.md), [attachments-all-dial](bug-attachments-all-dial.md),
 [audit-strangers-false-alarm](bug-audit-strangers-false-alarm.md), [backlog-on-return](bug-backlog-on-return.md), [backup-after-force](bug-backup-after-force.md),
 [backup-gets-no-answer](bug-backup-gets-no-answer.md), [backup-hangs](bug-backup-hangs.md), [backup-over-key](bug-backup-over-key.md),
 [backup-restore-narrow-link](bug-backup-restore-narrow-link.md), [backup-stalls-cells](bug-backup-stalls-cells.md), [backup-window-stays-shut](bug-backup-window-stays-shut.md),
@@ -227,12 +232,12 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [commit-in-run](bug-commit-in-run.md), [copies-run-at-once](bug-copies-run-at-once.md), [copies-share-hedge](bug-copies-share-hedge.md),
 [copies-share-ids](bug-copies-share-ids.md), [copy-inside-a-directory](bug-copy-inside-a-directory.md), [copy-of-renamed-folder](bug-copy-of-renamed-folder.md),
 [copy-reuses-nonces](bug-copy-reuses-nonces.md), [cost-of-empty-space](bug-cost-of-empty-space.md), [crash-kills-executors](bug-crash-kills-executors.md),
-[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-off-before-order](bug-cut-off-before-order.md),
-[cut-off-without-view](bug-cut-off-without-view.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md), [damage-forgets-dispute](bug-damage-forgets-dispute.md),
-[damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md), [dead-callers-batch-late](bug-dead-callers-batch-late.md),
-[declared-anonymous-no-build](bug-declared-anonymous-no-build.md), [demotion-ends-dispute](bug-demotion-ends-dispute.md), [depends-on-skips-fields](bug-depends-on-skips-fields.md),
-[derived-unseen](bug-derived-unseen.md), [detach-leaves-executor](bug-detach-leaves-executor.md), [discarded-serve](bug-discarded-serve.md),
-[dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
+[crossed-turns](bug-crossed-turns.md), [cut-delays-election](bug-cut-delays-election.md), [cut-ends-repair](bug-cut-ends-repair.md),
+[cut-off-before-order](bug-cut-off-before-order.md), [cut-off-without-view](bug-cut-off-without-view.md), [cut-start-leaves-disks](bug-cut-start-leaves-disks.md),
+[damage-forgets-dispute](bug-damage-forgets-dispute.md), [damaged-frame-passes-for-last](bug-damaged-frame-passes-for-last.md),
+[dead-callers-batch-late](bug-dead-callers-batch-late.md), [declared-anonymous-no-build](bug-declared-anonymous-no-build.md), [demotion-ends-dispute](bug-demotion-ends-dispute.md),
+[depends-on-skips-fields](bug-depends-on-skips-fields.md), [derived-unseen](bug-derived-unseen.md), [detach-leaves-executor](bug-detach-leaves-executor.md),
+[discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
 [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
 [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [dormant-leader-falls-silent](bug-dormant-leader-falls-silent.md),
 [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md), [downtime-moves-homes](bug-downtime-moves-homes.md),
@@ -243,30 +248,31 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [executor-misses-zone](bug-executor-misses-zone.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
 [executor-undo](bug-executor-undo.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [exit-through-err](bug-exit-through-err.md),
 [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
-[false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md),
-[fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md),
-[finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md),
-[flexible-array-of-ptrs-misread](bug-flexible-array-of-ptrs-misread.md), [force-drops-last-copy](bug-force-drops-last-copy.md), [force-outruns-repair](bug-force-outruns-repair.md),
+[failed-up-bars-copy](bug-failed-up-bars-copy.md), [failover-admits-destroyed-array](bug-failover-admits-destroyed-array.md), [false-conflicts](bug-false-conflicts.md),
+[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
+[field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md),
+[five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md), [flexible-array-of-ptrs-misread](bug-flexible-array-of-ptrs-misread.md),
+[force-drops-last-copy](bug-force-drops-last-copy.md), [force-meets-handover](bug-force-meets-handover.md), [force-outruns-repair](bug-force-outruns-repair.md),
 [force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forged-time](bug-forged-time.md),
-[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
-[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
-[former-three](bug-former-three.md), [founded-beside-older-node](bug-founded-beside-older-node.md), [freed-by-calls](bug-freed-by-calls.md),
-[freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
-[full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
-[full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md),
-[give-up-for-a-later-member](bug-give-up-for-a-later-member.md), [given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-attached](bug-go-back-attached.md),
-[go-back-unrotates](bug-go-back-unrotates.md), [gone-from-the-line](bug-gone-from-the-line.md), [greenlets-still-mix](bug-greenlets-still-mix.md),
-[greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), [half-blind-write](bug-half-blind-write.md),
+[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forced-unwind-swallowed](bug-forced-unwind-swallowed.md),
+[forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md),
+[forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md),
+[former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md), [founded-beside-older-node](bug-founded-beside-older-node.md),
+[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
+[full-disks-end-reads](bug-full-disks-end-reads.md), [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
+[full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-misses-own-writes](bug-gdb-misses-own-writes.md),
+[gdb-misses-writes-with-lto](bug-gdb-misses-writes-with-lto.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md),
+[given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-unrotates](bug-go-back-unrotates.md), [gone-from-the-line](bug-gone-from-the-line.md),
+[greenlets-still-mix](bug-greenlets-still-mix.md), [greenlets-wait-for-own-claims](bug-greenlets-wait-for-own-claims.md), [half-blind-write](bug-half-blind-write.md),
 [half-restored-cluster-opened](bug-half-restored-cluster-opened.md), [hand-over-stalls](bug-hand-over-stalls.md), [heap-using-not-found](bug-heap-using-not-found.md),
-[hedged-copies](bug-hedged-copies.md), [homes-never-age](bug-homes-never-age.md), [hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md),
-[hung-home-blocks-start](bug-hung-home-blocks-start.md), [hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md),
-[idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md), [idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md),
-[inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md), [install-misplaces-prefix](bug-install-misplaces-prefix.md), [killed-stepd-hangs-run](bug-killed-stepd-hangs-run.md),
-[large-entry-election](bug-large-entry-election.md), [large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md),
-[large-thread-locals](bug-large-thread-locals.md), [last-frame](bug-last-frame.md), [last-runs-program-writes](bug-last-runs-program-writes.md),
-[late-link-cold-windows](bug-late-link-cold-windows.md), [late-machine-failover](bug-late-machine-failover.md), [late-verdict](bug-late-verdict.md),
-[latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [layout-ignores-order](bug-layout-ignores-order.md),
+[hedged-copies](bug-hedged-copies.md), [homes-never-age](bug-homes-never-age.md), [hundred-and-flexible](bug-hundred-and-flexible.md),
+[hung-checkpoint-withholds](bug-hung-checkpoint-withholds.md), [hung-home-blocks-start](bug-hung-home-blocks-start.md),
+[hung-node-makes-program-limp](bug-hung-node-makes-program-limp.md), [id-after-snapshot](bug-id-after-snapshot.md), [idle-poppers-swamp-homes](bug-idle-poppers-swamp-homes.md),
+[idle-readers-block](bug-idle-readers-block.md), [inner-throw-refused](bug-inner-throw-refused.md), [inspect-passes-lost-logs](bug-inspect-passes-lost-logs.md),
+[install-misplaces-prefix](bug-install-misplaces-prefix.md), [killed-stepd-hangs-run](bug-killed-stepd-hangs-run.md), [large-entry-election](bug-large-entry-election.md),
+[large-read-times-out](bug-large-read-times-out.md), [large-starved](bug-large-starved.md), [large-thread-locals](bug-large-thread-locals.md), [last-frame](bug-last-frame.md),
+[last-runs-program-writes](bug-last-runs-program-writes.md), [late-link-cold-windows](bug-late-link-cold-windows.md), [late-machine-failover](bug-late-machine-failover.md),
+[late-verdict](bug-late-verdict.md), [latent-damage-spared-too-much](bug-latent-damage-spared-too-much.md), [layout-ignores-order](bug-layout-ignores-order.md),
 [layout-refuses-fractions](bug-layout-refuses-fractions.md), [learner-keeps-dispute](bug-learner-keeps-dispute.md), [letters-overtake-output](bug-letters-overtake-output.md),
 [libc-heap-first-use-races](bug-libc-heap-first-use-races.md), [library-replaced-before-define](bug-library-replaced-before-define.md),
 [library-waits-for-itself](bug-library-waits-for-itself.md), [listed-calls-abort](bug-listed-calls-abort.md), [little-memory-after-full](bug-little-memory-after-full.md),
@@ -289,35 +295,36 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [order-about-no-page](bug-order-about-no-page.md), [order-in-anothers-name](bug-order-in-anothers-name.md), [other-body](bug-other-body.md), [other-line](bug-other-line.md),
 [others-typing-stops-restart](bug-others-typing-stops-restart.md), [outage-retry-claims-again](bug-outage-retry-claims-again.md), [outvoted-while-away](bug-outvoted-while-away.md),
 [overtaken-in-line](bug-overtaken-in-line.md), [overwritten-end-passes-for-old](bug-overwritten-end-passes-for-old.md), [own-allocator-rewound](bug-own-allocator-rewound.md),
-[owner-moved-out](bug-owner-moved-out.md), [padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md),
-[peek-leaves-hole](bug-peek-leaves-hole.md), [plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md),
-[plugin-has-other-section](bug-plugin-has-other-section.md), [plugin-load-throws-across-runtimes](bug-plugin-load-throws-across-runtimes.md),
-[plugin-runs-old-call](bug-plugin-runs-old-call.md), [plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md),
-[poisson-aborts](bug-poisson-aborts.md), [ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md),
-[procedure-reads-globals](bug-procedure-reads-globals.md), [program-bits-uncapped](bug-program-bits-uncapped.md), [program-stood-still-10s](bug-program-stood-still-10s.md),
-[ptr-arrow-writeback](bug-ptr-arrow-writeback.md), [ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
+[own-scope-taken-for-foreign](bug-own-scope-taken-for-foreign.md), [owner-moved-out](bug-owner-moved-out.md),
+[padded-assignment-saves-pointer](bug-padded-assignment-saves-pointer.md), [paused-before-order](bug-paused-before-order.md), [peek-leaves-hole](bug-peek-leaves-hole.md),
+[plain-call-extern-const](bug-plain-call-extern-const.md), [plain-union](bug-plain-union.md), [plugin-has-other-section](bug-plugin-has-other-section.md),
+[plugin-load-throws-across-runtimes](bug-plugin-load-throws-across-runtimes.md), [plugin-runs-old-call](bug-plugin-runs-old-call.md),
+[plugin-takes-old-layout](bug-plugin-takes-old-layout.md), [pointers-past-256-unchecked](bug-pointers-past-256-unchecked.md), [poisson-aborts](bug-poisson-aborts.md),
+[ports-taken-while-down](bug-ports-taken-while-down.md), [prefetch-overtakes-fetch](bug-prefetch-overtakes-fetch.md), [procedure-reads-globals](bug-procedure-reads-globals.md),
+[program-bits-uncapped](bug-program-bits-uncapped.md), [program-stood-still-10s](bug-program-stood-still-10s.md), [ptr-arrow-writeback](bug-ptr-arrow-writeback.md),
+[ptr-copies](bug-ptr-copies.md), [ptr-part-reads-stale](bug-ptr-part-reads-stale.md), [ptr-part-retry](bug-ptr-part-retry.md),
 [py-forked-child-hangs](bug-py-forked-child-hangs.md), [py-loop-gives-deleted](bug-py-loop-gives-deleted.md), [py-set-root-drops-tag](bug-py-set-root-drops-tag.md),
 [py-shuffle-loses-structs](bug-py-shuffle-loses-structs.md), [py-span-from-span-refused](bug-py-span-from-span-refused.md), [py-stale-handle](bug-py-stale-handle.md),
 [py-update-drops-bits](bug-py-update-drops-bits.md), [py-write-in-reader](bug-py-write-in-reader.md), [readd-keeps-domain](bug-readd-keeps-domain.md),
 [reader-among-adders](bug-reader-among-adders.md), [reader-forges-time](bug-reader-forges-time.md), [reader-loses-at-hand-over](bug-reader-loses-at-hand-over.md),
 [reader-speaks-for-another](bug-reader-speaks-for-another.md), [rebooted-copy-counts-as-done](bug-rebooted-copy-counts-as-done.md),
-[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md), [reference-fields](bug-reference-fields.md),
-[rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md), [removal-costs-right-side](bug-removal-costs-right-side.md),
-[remove-gives-no-reason](bug-remove-gives-no-reason.md), [removed-key-by-clock](bug-removed-key-by-clock.md), [removed-key-by-stale-file](bug-removed-key-by-stale-file.md),
-[removed-node-old-disk](bug-removed-node-old-disk.md), [removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md),
-[renamed-during-start](bug-renamed-during-start.md), [repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md),
-[repair-memory](bug-repair-memory.md), [repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md),
-[replay-peak](bug-replay-peak.md), [reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md),
-[restart-beside-full-disk](bug-restart-beside-full-disk.md), [restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md),
-[restart-through-link](bug-restart-through-link.md), [restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md),
-[restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md), [results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md),
-[rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md), [salloc-drops-terminal](bug-salloc-drops-terminal.md),
-[salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md), [salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md),
-[salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md), [second-observer](bug-second-observer.md),
-[second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md), [second-root-removed-node](bug-second-root-removed-node.md),
-[second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md), [second-round-keeps-locks](bug-second-round-keeps-locks.md),
-[set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md), [shared-cursor](bug-shared-cursor.md),
-[shared-stack-fibers-mix](bug-shared-stack-fibers-mix.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md),
+[rebuild-ends-dispute](bug-rebuild-ends-dispute.md), [recent-goes-back](bug-recent-goes-back.md), [recovery-waits-for-all](bug-recovery-waits-for-all.md),
+[reference-fields](bug-reference-fields.md), [rejected-majority](bug-rejected-majority.md), [relay-behind-its-backlog](bug-relay-behind-its-backlog.md),
+[remount-looks-copied](bug-remount-looks-copied.md), [removal-costs-right-side](bug-removal-costs-right-side.md), [remove-gives-no-reason](bug-remove-gives-no-reason.md),
+[removed-key-by-clock](bug-removed-key-by-clock.md), [removed-key-by-stale-file](bug-removed-key-by-stale-file.md), [removed-node-old-disk](bug-removed-node-old-disk.md),
+[removed-node-shuts-old-file-out](bug-removed-node-shuts-old-file-out.md), [rename-hides-key](bug-rename-hides-key.md), [renamed-during-start](bug-renamed-during-start.md),
+[repair-before-comparison](bug-repair-before-comparison.md), [repair-floods-link](bug-repair-floods-link.md), [repair-memory](bug-repair-memory.md),
+[repair-reserve](bug-repair-reserve.md), [repair-room](bug-repair-room.md), [replace-trusts](bug-replace-trusts.md), [replay-peak](bug-replay-peak.md),
+[reset-stream-aborts](bug-reset-stream-aborts.md), [resize-edits-foreign-file](bug-resize-edits-foreign-file.md), [restart-beside-full-disk](bug-restart-beside-full-disk.md),
+[restart-spins-on-slow-disks](bug-restart-spins-on-slow-disks.md), [restart-tears-input](bug-restart-tears-input.md), [restart-through-link](bug-restart-through-link.md),
+[restart-through-removed-folder](bug-restart-through-removed-folder.md), [restart-turns](bug-restart-turns.md), [restore-keeps-freed-pages](bug-restore-keeps-freed-pages.md),
+[results-pile-up](bug-results-pile-up.md), [roots-half-section](bug-roots-half-section.md), [rotten-memory](bug-rotten-memory.md), [run-in-body](bug-run-in-body.md),
+[salloc-drops-terminal](bug-salloc-drops-terminal.md), [salvage-census-never-ends](bug-salvage-census-never-ends.md), [salvage-obeys-restart](bug-salvage-obeys-restart.md),
+[salvage-of-a-wrong-dir](bug-salvage-of-a-wrong-dir.md), [salvage-unforced-home](bug-salvage-unforced-home.md), [same-value-outcome-denied](bug-same-value-outcome-denied.md),
+[second-observer](bug-second-observer.md), [second-root-from-single-node-disk](bug-second-root-from-single-node-disk.md),
+[second-root-removed-node](bug-second-root-removed-node.md), [second-rotate-keeps-secret](bug-second-rotate-keeps-secret.md),
+[second-round-keeps-locks](bug-second-round-keeps-locks.md), [set-root-keeps-old-layout](bug-set-root-keeps-old-layout.md), [shard-stops-load](bug-shard-stops-load.md),
+[shared-cursor](bug-shared-cursor.md), [shared-stack-fibers-mix](bug-shared-stack-fibers-mix.md), [short-stalls-never-add-up](bug-short-stalls-never-add-up.md),
 [short-timeout-retries-for-ever](bug-short-timeout-retries-for-ever.md), [short-timeout-unavailable](bug-short-timeout-unavailable.md),
 [short-wait-misses-change](bug-short-wait-misses-change.md), [short-waits-pile-up](bug-short-waits-pile-up.md), [show-misses-keys](bug-show-misses-keys.md),
 [show-wrong-chars](bug-show-wrong-chars.md), [shut-window](bug-shut-window.md), [silent-forced-root](bug-silent-forced-root.md), [sleeper-vouches](bug-sleeper-vouches.md),
@@ -333,24 +340,26 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [start-many-homes](bug-start-many-homes.md), [start-peak](bug-start-peak.md), [started-elsewhere](bug-started-elsewhere.md),
 [steps-forget-the-commit](bug-steps-forget-the-commit.md), [storms-spared-removed-founders](bug-storms-spared-removed-founders.md),
 [strstr-on-the-space](bug-strstr-on-the-space.md), [subtractions-outrun](bug-subtractions-outrun.md), [suspended-program-commits](bug-suspended-program-commits.md),
-[swept-source-seems-to-outlive](bug-swept-source-seems-to-outlive.md), [tag-collision](bug-tag-collision.md), [term-that-never-was](bug-term-that-never-was.md),
-[terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md), [test-became-its-own-executor](bug-test-became-its-own-executor.md),
-[thread-start-aborts](bug-thread-start-aborts.md), [throttled-leader-keeps-homes](bug-throttled-leader-keeps-homes.md), [torn-beside-damage](bug-torn-beside-damage.md),
-[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [trace-crashes-greenlets](bug-trace-crashes-greenlets.md), [trap-refuses-shell](bug-trap-refuses-shell.md),
-[trap-types-enter](bug-trap-types-enter.md), [trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md),
-[twin-beside-lost-directory](bug-twin-beside-lost-directory.md), [twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md),
-[two-blank-ends-advice](bug-two-blank-ends-advice.md), [two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md),
-[two-old-disks](bug-two-old-disks.md), [two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md), [unasked-partner](bug-unasked-partner.md),
-[unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md), [unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md),
-[unchecked-between-steps](bug-unchecked-between-steps.md), [unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md),
-[unnamed-wait](bug-unnamed-wait.md), [unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [untaken-admission-doubts](bug-untaken-admission-doubts.md),
-[untold-process](bug-untold-process.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md), [up-in-a-copy](bug-up-in-a-copy.md),
-[up-rename-kills-cluster](bug-up-rename-kills-cluster.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md), [vanished-last-segment](bug-vanished-last-segment.md),
-[viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
+[swept-source-seems-to-outlive](bug-swept-source-seems-to-outlive.md), [tableless-frame-splits-scopes](bug-tableless-frame-splits-scopes.md), [tag-collision](bug-tag-collision.md),
+[term-that-never-was](bug-term-that-never-was.md), [terminal-torn-after-suspend](bug-terminal-torn-after-suspend.md),
+[test-became-its-own-executor](bug-test-became-its-own-executor.md), [thread-start-aborts](bug-thread-start-aborts.md), [torn-beside-damage](bug-torn-beside-damage.md),
+[torn-beside-unknown-end](bug-torn-beside-unknown-end.md), [trace-crashes-greenlets](bug-trace-crashes-greenlets.md), [trap-types-enter](bug-trap-types-enter.md),
+[trust-outlives-withdrawal](bug-trust-outlives-withdrawal.md), [twin-and-empty-disk](bug-twin-and-empty-disk.md), [twin-beside-lost-directory](bug-twin-beside-lost-directory.md),
+[twin-wipes-marker](bug-twin-wipes-marker.md), [twins-under-forced-root](bug-twins-under-forced-root.md), [two-blank-ends-advice](bug-two-blank-ends-advice.md),
+[two-empty-disks-two-leaders](bug-two-empty-disks-two-leaders.md), [two-folders-share-disks](bug-two-folders-share-disks.md), [two-old-disks](bug-two-old-disks.md),
+[two-pass-rsync-loses](bug-two-pass-rsync-loses.md), [two-plain-plugins](bug-two-plain-plugins.md), [typed-pointer-slips](bug-typed-pointer-slips.md),
+[unasked-partner](bug-unasked-partner.md), [unaware-replica-loses-its-side](bug-unaware-replica-loses-its-side.md),
+[unaware-replica-takes-wrong-entries](bug-unaware-replica-takes-wrong-entries.md), [unchecked-between-steps](bug-unchecked-between-steps.md),
+[unexplained-on-real-machines](bug-unexplained-on-real-machines.md), [unkeyed-map-hash](bug-unkeyed-map-hash.md), [unnamed-wait](bug-unnamed-wait.md),
+[unreadable-end-on-majority](bug-unreadable-end-on-majority.md), [unseen-frames-join-fibers](bug-unseen-frames-join-fibers.md),
+[untaken-admission-doubts](bug-untaken-admission-doubts.md), [untold-process](bug-untold-process.md), [unwritable-disk-stops-recovery](bug-unwritable-disk-stops-recovery.md),
+[up-in-a-copy](bug-up-in-a-copy.md), [up-rename-kills-cluster](bug-up-rename-kills-cluster.md), [upgrade-after-large-free](bug-upgrade-after-large-free.md),
+[vanished-last-segment](bug-vanished-last-segment.md), [viewer-holds-up-restart](bug-viewer-holds-up-restart.md), [wait-blind-at-answered-home](bug-wait-blind-at-answered-home.md),
 [wait-blind-past-4096-homes](bug-wait-blind-past-4096-homes.md), [wait-for-readers](bug-wait-for-readers.md), [wait-while-restoring](bug-wait-while-restoring.md),
 [wall-beside-dead-machines](bug-wall-beside-dead-machines.md), [wall-stops-some-programs](bug-wall-stops-some-programs.md),
 [walled-program-slows-others](bug-walled-program-slows-others.md), [warning-kills-nodes](bug-warning-kills-nodes.md), [whole-array-times-out](bug-whole-array-times-out.md),
 [wide-call-times-out](bug-wide-call-times-out.md), [wide-doubt-freezes-slot](bug-wide-doubt-freezes-slot.md), [wide-reader-never-commits](bug-wide-reader-never-commits.md),
-[wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md), [withdrawal-before-upgrade](bug-withdrawal-before-upgrade.md),
-[withdrawn-keys-return](bug-withdrawn-keys-return.md), [without-is-ignored](bug-without-is-ignored.md), [woken-remove-says-run-again](bug-woken-remove-says-run-again.md),
-[word-stops-short](bug-word-stops-short.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md), [wrong-views-stay](bug-wrong-views-stay.md).
+[wide-struct-stops-clang](bug-wide-struct-stops-clang.md), [wide-try-stalls-node](bug-wide-try-stalls-node.md), [wiretap-mixes-programs](bug-wiretap-mixes-programs.md),
+[withdrawal-before-upgrade](bug-withdrawal-before-upgrade.md), [withdrawn-keys-return](bug-withdrawn-keys-return.md), [without-is-ignored](bug-without-is-ignored.md),
+[woken-remove-says-run-again](bug-woken-remove-says-run-again.md), [word-stops-short](bug-word-stops-short.md), [writing-try-sees-old-state](bug-writing-try-sees-old-state.md),
+[wrong-views-stay](bug-wrong-views-stay.md).

@@ -836,9 +836,10 @@ All testers and readers were models that had written none of the code.
 | Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
 | Three testers of `476bde5d`, for about an hour each | 1 | 2 | 5 | 0 | 2 | at least 4 of 10 |
 | Three testers of `0d43478a`, for an hour each | 1 | 3 | 3 | 1 | 2 | at least 4 of 10 |
+| Four readers of the next fixes, for 15 to 25 minutes each | 1 | 5 | 9 | 0 | 2 | at least 11 of 17 |
 
 Only finds with a case are counted. They are not running out. Between the last two passes of testers, three others found 21 bugs in `b2315566`, and readers of their fixes at least 8 more. Those counts by area were not kept, and some of the readers were cut short.
-Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
+A [longer wait for hand-overs](bug-slow-handover-fails.md) was left out for what its reader found. Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
 [The record against each promise](../bench/results/checks/2027-01-10-record.md) is of `0d43478a`: 73 promises held, 57 held in part, 13 were broken by known bugs, and 6 were not reached. One of `b2315566`, with other faults, had 98, 32, 17 and 2.
 
 ### The judges
@@ -917,5 +918,11 @@ Each was judged by a model that wrote none of them, mostly by reading.
 | `a_loads_first_allocation_has_one_timeout`, `so_do_read_only_reads_of_their_zeros` | They must pass, in more forms. A new test has the mark for what is left. | stricter |
 | `no_call_counts_that_has_run_in_a_passing_zone`, `the_ports_of_a_cluster_that_is_down_come_last`, `so_is_one_among_many_that_are_live`, and the C++ tests of moves, tails, fibers and pointers | More cases and demands. Clang builds the fibers with hidden symbols now. | stricter |
 | The golden files | Level 1 has the same bytes. Level 2, which no release has, gains five kinds, and its `Cutoffs` changed. | accepted |
+| `test_greenlets.py`'s `transfer` | A try that is run by hand runs again after `Retry`, and so does the last read. | accepted: both balances are still demanded, and any other error fails |
+| `force-outruns-repair` | Its helpers moved, unchanged. | as strict |
+| The C++ tests of moves, pure results, tails and fibers | More cases. | stricter |
+| `Granted::start`, `a_grant_holds_no_secret_…` | A shared set-up. | as strict, by another model |
+| `fibers.cpp`, `typed_reach.cpp` (up to `a0a55910`) | More cases; two new ones are expected to fail. | stricter |
+| `cut-ends-repair` | It must pass, and so must a second `force` once the link is mended. | stricter, by its author alone |
 
 [staging-under-load](staging-under-load.md) has the causes of the commands' tests that failed now and then on crowded cores.

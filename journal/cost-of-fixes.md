@@ -119,8 +119,15 @@ The median is 8% lower and the mean the same. The runs spread too widely to show
 | `34c91f82` | 43,934; 41,853; 50,393; 47,675; 31,710 | 46, 39, 38, 43, 151 |
 | `a9849572` | 56,704; 48,518; 42,412; 45,992; 44,292 | 44, 36, 42, 51, 48 |
 
+After the last change to the client, five more pairs had the same median, and 1% more CPU time:
+
+| | sections a second | p99, ms |
+|---|---|---|
+| `34c91f82` | 40,171; 39,967; 45,437; 61,030; 44,630 | 44, 46, 42, 36, 43 |
+| `54e0ec30` | 40,077; 56,513; 44,603; 44,397; 52,184 | 48, 37, 39, 40, 39 |
+
 With a kill, a cut and a pause, as `bench/box --faults faulty --seconds 165`, `476bde5d` made 63,167, 65,307 and 66,405 sections a second, in turn with 56,605, 65,452 and 65,437 for `34c91f82`. Every run verified, and its slowest section took 0.6 s.
 
-Other costs, from single runs on a crowded machine: a read-only `->` takes 4 to 6 ns and not 3.5, and `run` pipes 1.0 GB a second and not 3.4. Python takes about 10 µs more for each struct that it reads from an array or stores whole.
-[Writes to many arrays](bug-many-arrays-crawl.md) are far slower.
+Other costs, from single runs on a crowded machine: `run` pipes 1.0 GB a second and not 3.4. Python takes about 10 µs more for each struct that it reads from an array or stores whole.
+[Read-only sections over many arrays](bug-many-arrays-crawl.md) are far slower, and [a search by `Ptr`](cost-of-an-access.md) takes 2.4 times the local time, not 1.5.
 Backups, restores and loads keep less under way on links below 1 GB a second. Their speed was not measured.
