@@ -7,8 +7,17 @@
 **Cause.** `force` [waits until no repair has got further for 5 s](bug-force-outruns-repair.md). It does not ask whether the replicas can reach each other.
 
 **Fix.** Each status lists the peers that the node has just heard. The 5 s count only while each damaged replica and the group's other hosts that answer hear each other. After 30 s with no progress beside such a cut, `force` refuses and names the two nodes.
-Nodes of one machine, and those that have left the group, are not probed, so a cut to those is not seen.
+Nodes that share a machine in a cluster of several, and those that have left the group, are not probed, so a cut to those is not seen.
 
-**Cost.** That refusal, also on a link that keeps falling silent for half a second.
+A model reading that fix found four more ways to the same loss, which the fix had not made:
 
-**Test.** The case `cut-ends-repair`, which fails without the fix. It also demands that nothing is given up once the link is mended.
+| how | cause | fix |
+|---|---|---|
+| With no fault, a lender ends its own repair, and so its loans. Or a cut of 3 s ends a fetch. | The fetch began anew, and counted as vain until it had passed the last one. | One new beginning counts after each cut, and after each change in what any replica lacks. |
+| The lender is paused. | A silent node was no cut. | It is one, if it answered before the wait. |
+| `--moved` has spread one machine's nodes over several. | They were taken for unprobed. | They probe each other, so they count. |
+| Behind the first two | Of equal logs, that on the highest node was chosen, even beside a whole one. | The fewest lost pages decide. |
+
+**Cost.** That refusal, also beside an empty node, or on a link that keeps falling silent for half a second. Where damage remains, `force` waits for one more vain fetch.
+
+**Test.** The case `cut-ends-repair`, with a cut and with a pause, each of which fails without its fix, and `a_fetch_that_begins_anew_counts_once`. The case also demands that nothing is given up once the link is mended. The reader's scripts for the short cut, for no fault and for `--moved` now hold too, but were not kept.

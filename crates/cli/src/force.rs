@@ -182,7 +182,7 @@ fn force_some(
         loop {
             // A group that is without a leader for this long is not merely holding an election.
             thread::sleep(layout.timing.timers().probation);
-            crate::repairs::await_rest(surveyor, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
+            crate::repairs::await_rest(surveyor, &survey, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
             survey = survey_all(args, cluster, surveyor)?;
             if is_clear(&survey) {
                 break;

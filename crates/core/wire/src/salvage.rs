@@ -28,7 +28,8 @@ impl View {
             // An orphan's generation says nothing about its data.
             let forced_from = it.members.forced_from.filter(|_| self.is_orphan(group, &it.members));
             let is_void = self.is_withdrawn(group, generation(it.term));
-            (!is_void, forced_from.unwrap_or(it.last), forced_from.is_none(), it.applied)
+            let intact = std::cmp::Reverse(it.repair.map(|lack| lack.lost_pages));
+            (!is_void, forced_from.unwrap_or(it.last), forced_from.is_none(), it.applied, intact)
         })
     }
 
