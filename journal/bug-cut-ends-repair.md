@@ -13,11 +13,13 @@ A model reading that fix found four more ways to the same loss, which the fix ha
 
 | how | cause | fix |
 |---|---|---|
-| With no fault, a lender ends its own repair, and so its loans. Or a cut of 3 s ends a fetch. | The fetch began anew, and counted as vain until it had passed the last one. | One new beginning counts after each cut, and after each change in what any replica lacks. |
+| With no fault, a lender ends its own repair, and so its loans. Or a cut of 3 s ends a fetch. | The fetch began anew, and counted as vain until it had passed the last one. | One new beginning counts after a link's first cut, and after each change in what any replica lacks. |
 | The lender is paused. | A silent node was no cut. | It is one, if it answered before the wait. |
 | `--moved` has spread one machine's nodes over several. | They were taken for unprobed. | They probe each other, so they count. |
 | Behind the first two | Of equal logs, that on the highest node was chosen, even beside a whole one. | The fewest lost pages decide. |
 
+A third model then found that these fixes had made `force` wait for ever: beside a dead node, each vain fetch counted anew. Now a link excuses only one, and the root's return does not put off the refusal. The case is `force-waits-for-ever`.
+
 **Cost.** That refusal, also beside an empty node, or on a link that keeps falling silent for half a second. Where damage remains, `force` waits for one more vain fetch.
 
-**Test.** The case `cut-ends-repair`, with a cut and with a pause, each of which fails without its fix, and `a_fetch_that_begins_anew_counts_once`. The case also demands that nothing is given up once the link is mended. The reader's scripts for the short cut, for no fault and for `--moved` now hold too, but were not kept.
+**Test.** The case `cut-ends-repair`, with a cut and with a pause, each of which fails without its fix; `a_fetch_that_begins_anew_counts_once`; and `of_equal_logs_the_least_damaged_is_forced_on`. The case also demands that nothing is given up once the link is mended. The reader's scripts for the short cut, for no fault and for `--moved` now hold too, but were not kept.

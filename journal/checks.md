@@ -836,7 +836,7 @@ All testers and readers were models that had written none of the code.
 | Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
 | Three testers of `476bde5d`, for about an hour each | 1 | 2 | 5 | 0 | 2 | at least 4 of 10 |
 | Three testers of `0d43478a`, for an hour each | 1 | 3 | 3 | 1 | 2 | at least 4 of 10 |
-| Four readers of the next fixes, for 15 to 25 minutes each | 1 | 5 | 9 | 0 | 2 | at least 11 of 17 |
+| Six readers of the next fixes, for 10 to 25 minutes each | 1 | 10 | 9 | 0 | 2 | at least 12 of 22 |
 
 Only finds with a case are counted. They are not running out. Between the last two passes of testers, three others found 21 bugs in `b2315566`, and readers of their fixes at least 8 more. Those counts by area were not kept, and some of the readers were cut short.
 A [longer wait for hand-overs](bug-slow-handover-fails.md) was left out for what its reader found. Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
@@ -892,6 +892,11 @@ A reader rejected two changes, which were undone: a longer failover time for `ma
 30,000 fresh seeds from 1500000000 ran on `2b78f332`, in 16 modes: 13,000 plain, 5,000 with calls, 3,000 with cells alone, and only 200 with `--limps`. None lost data or answered wrongly.
 One failed on time: in seed 1500100910 of `--calls`, a call took 2.13 s beside a machine that was cut off. It was not traced.
 
+30,000 more, from 1700000000, ran on `b33aed5c` in the same modes but `--limps`, with 200 of `--repairs`. None lost data or answered wrongly. Three failed on time or progress, and have no test of their own:
+1700101290 of `--calls` leaves a pair waiting for a replica that counts as empty, like [half-refilled-pair-waits](bug-half-refilled-pair-waits.md). 1700300035 and 1700300955 of `--cells --calls` took 2.5 and 2.6 s beside one fault, and were not traced.
+
+The record's 18 kinds of run were repeated on `b33aed5c`, from seed 970731260, with 179 faults and 1,186,019 writing commits. None lost data or answered wrongly. Times were judged in one, which kept them.
+
 The audit's `tangle` held on `3435baee`, with seed 8860308 and the fresh 1509377. A thousand nodes [came back from a power loss](../bench/README.md#many-nodes-on-one-machine) on `2b78f332`.
 
 ### Tests changed after `476bde5d`
@@ -923,6 +928,6 @@ Each was judged by a model that wrote none of them, mostly by reading.
 | The C++ tests of moves, pure results, tails and fibers | More cases. | stricter |
 | `Granted::start`, `a_grant_holds_no_secret_…` | A shared set-up. | as strict, by another model |
 | `fibers.cpp`, `typed_reach.cpp` (up to `a0a55910`) | More cases; two new ones are expected to fail. | stricter |
-| `cut-ends-repair` | It must pass, and so must a second `force` once the link is mended. | stricter, by its author alone |
+| `cut-ends-repair` | It must pass, and so must a second `force` once the link is mended. A second try pauses the lender. | stricter, once the cut's try accepted only its own refusal. The second try passes with either of two fixes |
 
 [staging-under-load](staging-under-load.md) has the causes of the commands' tests that failed now and then on crowded cores.

@@ -34,7 +34,7 @@ fn out_of_touch(before: &Survey, survey: &Survey, node: NodeId, group: GroupId) 
 struct Fetches {
     latest: u64,
     furthest: u64,
-    /// One has begun anew since the last cut or change in a replica, either of which may end a useful one.
+    /// One has begun anew since the last new cut or change in a replica, either of which may end a useful one.
     has_restarted: bool,
 }
 
@@ -55,6 +55,7 @@ impl Fetches {
 pub fn await_rest(surveyor: &mut Surveyor, before: &Survey, groups: &[GroupId]) -> anyhow::Result<()> {
     let mut fetches = BTreeMap::<_, Fetches>::new();
     let mut states = BTreeSet::new();
+    let mut cuts = BTreeSet::new();
     let mut moved_at = Instant::now();
     let mut cut_at = moved_at;
     let mut had_root = true;
@@ -67,8 +68,11 @@ pub fn await_rest(surveyor: &mut Surveyor, before: &Survey, groups: &[GroupId]) 
         // The root's return may be the end of a cut, during which no repair could get further.
         let has_root =
             replicas().any(|(_, it)| it.group == GroupId::Root && it.standing == Standing::Leading);
-        let (mut is_seeking, mut has_moved) = (false, has_root && !had_root);
+        if has_root && !had_root {
+            (cut_at, has_rested) = (Instant::now(), false);
+        }
         had_root = has_root;
+        let (mut is_seeking, mut has_moved) = (false, false);
         for (node, it) in concerned() {
             let lack = it.repair.map(|lack| (it.last.index, lack.lost_pages, lack.missing_entries));
             if states.insert((node, it.group, lack)) {
@@ -96,7 +100,8 @@ pub fn await_rest(surveyor: &mut Surveyor, before: &Survey, groups: &[GroupId]) 
                      or stop node {other} and name it in --without. Then run this again",
                     replica.group
                 );
-                (cut_at, has_rested, fetches.has_restarted) = (Instant::now(), false, false);
+                (cut_at, has_rested) = (Instant::now(), false);
+                fetches.has_restarted &= !cuts.insert((node, replica.group, other));
             }
             has_moved |= fetches.get_further(replica.pages_received);
         }

@@ -36,7 +36,8 @@ def main(turn: int) -> None:
     lost = re.findall(r"(\d+) of its pages are damaged", done.stdout)
     promise(done.returncode or not lost, f"force gave up pages that an answering disk has: {lost}")
     if done.returncode:
-        promise(re.search("Mend their link|do not answer|the root has no leader", done.stdout), f"force failed: {done.stdout}")
+        refusals = "Mend their link|do not answer|the root has no leader" if turn else "Mend their link"
+        promise(re.search(refusals, done.stdout), f"force failed: {done.stdout}")
         partition()
         need(within(120, lambda: answering(cluster) == [0, 1, 2]), "the paused node did not return")
         done = cluster.command("force --accept-loss", 200)

@@ -386,6 +386,19 @@ mod tests {
     }
 
     #[test]
+    fn of_equal_logs_the_least_damaged_is_forced_on() {
+        let best = |lost: [Option<u64>; 2]| {
+            let mut statuses = [0, 1].map(|node| status(node, &[], at(1)));
+            for (status, lost) in statuses.iter_mut().zip(lost) {
+                status.replicas[0].repair =
+                    lost.map(|lost_pages| crate::status::RepairStatus { lost_pages, missing_entries: 0 });
+            }
+            view().best_replica(HOME, statuses.iter()).unwrap().0.node
+        };
+        assert_eq!([[None, Some(1)], [Some(1), Some(2)], [Some(2), Some(1)]].map(best), [0, 0, 1]);
+    }
+
+    #[test]
     fn a_home_is_salvaged_at_its_latest_members_that_are_known_nodes() {
         let mut view = view();
         view.salvage([status(3, &[3, 4], at(7)), status(5, &[5], at(6)), status(5, &[5, 6], at(8))].iter());
