@@ -240,26 +240,27 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [discarded-serve](bug-discarded-serve.md), [dismissed-majority](bug-dismissed-majority.md), [dispute-ends-unsettled](bug-dispute-ends-unsettled.md),
 [dispute-ends-without-the-wrong-one](bug-dispute-ends-without-the-wrong-one.md), [dispute-never-admits-newcomer](bug-dispute-never-admits-newcomer.md),
 [dispute-never-ends](bug-dispute-never-ends.md), [disputed-reads](bug-disputed-reads.md), [dormant-leader-falls-silent](bug-dormant-leader-falls-silent.md),
-[down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md), [downtime-moves-homes](bug-downtime-moves-homes.md),
-[draft-dropped-for-less](bug-draft-dropped-for-less.md), [early-copy-keeps-ports](bug-early-copy-keeps-ports.md), [echo-of-another-clock](bug-echo-of-another-clock.md),
-[edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md), [empty-function-steals-twin](bug-empty-function-steals-twin.md),
-[empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [ended-epochs-grow](bug-ended-epochs-grow.md), [endless-copy](bug-endless-copy.md),
-[endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md), [executor-float-mode](bug-executor-float-mode.md),
-[executor-misses-zone](bug-executor-misses-zone.md), [executor-static](bug-executor-static.md), [executor-surroundings](bug-executor-surroundings.md),
-[executor-undo](bug-executor-undo.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md), [exit-through-err](bug-exit-through-err.md),
-[exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md), [exiting-executor-declines-all](bug-exiting-executor-declines-all.md),
-[failed-up-bars-copy](bug-failed-up-bars-copy.md), [failover-admits-destroyed-array](bug-failover-admits-destroyed-array.md), [false-conflicts](bug-false-conflicts.md),
-[fenced-by-own-questions](bug-fenced-by-own-questions.md), [fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md),
-[field-sees-zeros](bug-field-sees-zeros.md), [finish-fences-reader](bug-finish-fences-reader.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md),
-[five-before-they-know](bug-five-before-they-know.md), [flexible-array-lost](bug-flexible-array-lost.md), [flexible-array-of-ptrs-misread](bug-flexible-array-of-ptrs-misread.md),
-[force-drops-last-copy](bug-force-drops-last-copy.md), [force-meets-handover](bug-force-meets-handover.md), [force-outruns-repair](bug-force-outruns-repair.md),
-[force-then-no-leader](bug-force-then-no-leader.md), [force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md),
-[forced-half-section](bug-forced-half-section.md), [forced-survivor-exits](bug-forced-survivor-exits.md), [forced-unwind-swallowed](bug-forced-unwind-swallowed.md),
-[forged-time](bug-forged-time.md), [forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md),
-[forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md), [fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md),
-[former-leaders-keep-memory](bug-former-leaders-keep-memory.md), [former-three](bug-former-three.md), [founded-beside-older-node](bug-founded-beside-older-node.md),
-[freed-by-calls](bug-freed-by-calls.md), [freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md),
-[full-disks-end-reads](bug-full-disks-end-reads.md), [full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
+[doubled-timeout-overflows](bug-doubled-timeout-overflows.md), [down-hides-no-save](bug-down-hides-no-save.md), [down-wrong-pid](bug-down-wrong-pid.md),
+[downtime-moves-homes](bug-downtime-moves-homes.md), [draft-dropped-for-less](bug-draft-dropped-for-less.md), [early-copy-keeps-ports](bug-early-copy-keeps-ports.md),
+[echo-of-another-clock](bug-echo-of-another-clock.md), [edited-addresses](bug-edited-addresses.md), [edited-clone](bug-edited-clone.md),
+[empty-function-steals-twin](bug-empty-function-steals-twin.md), [empty-peer-blocks-repair](bug-empty-peer-blocks-repair.md), [ended-epochs-grow](bug-ended-epochs-grow.md),
+[endless-copy](bug-endless-copy.md), [endless-offers](bug-endless-offers.md), [excuse-without-heritage](bug-excuse-without-heritage.md),
+[executor-float-mode](bug-executor-float-mode.md), [executor-misses-zone](bug-executor-misses-zone.md), [executor-static](bug-executor-static.md),
+[executor-surroundings](bug-executor-surroundings.md), [executor-undo](bug-executor-undo.md), [exempt-flexible-no-build](bug-exempt-flexible-no-build.md),
+[exit-through-err](bug-exit-through-err.md), [exit-under-call](bug-exit-under-call.md), [exit-under-dlopen](bug-exit-under-dlopen.md),
+[exiting-executor-declines-all](bug-exiting-executor-declines-all.md), [failed-up-bars-copy](bug-failed-up-bars-copy.md),
+[failover-admits-destroyed-array](bug-failover-admits-destroyed-array.md), [false-conflicts](bug-false-conflicts.md), [fenced-by-own-questions](bug-fenced-by-own-questions.md),
+[fenced-by-own-write](bug-fenced-by-own-write.md), [fetch-younger-than-its-call](bug-fetch-younger-than-its-call.md), [field-sees-zeros](bug-field-sees-zeros.md),
+[finish-fences-reader](bug-finish-fences-reader.md), [finish-waits-for-dead-node](bug-finish-waits-for-dead-node.md), [five-before-they-know](bug-five-before-they-know.md),
+[flexible-array-lost](bug-flexible-array-lost.md), [flexible-array-of-ptrs-misread](bug-flexible-array-of-ptrs-misread.md), [force-drops-last-copy](bug-force-drops-last-copy.md),
+[force-meets-handover](bug-force-meets-handover.md), [force-outruns-repair](bug-force-outruns-repair.md), [force-then-no-leader](bug-force-then-no-leader.md),
+[force-trusts-removed](bug-force-trusts-removed.md), [forced-failed-try](bug-forced-failed-try.md), [forced-half-section](bug-forced-half-section.md),
+[forced-survivor-exits](bug-forced-survivor-exits.md), [forced-unwind-swallowed](bug-forced-unwind-swallowed.md), [forged-time](bug-forged-time.md),
+[forgotten-after-force](bug-forgotten-after-force.md), [forgotten-order](bug-forgotten-order.md), [forgotten-order-takes-slots](bug-forgotten-order-takes-slots.md),
+[fork-beside-plain-executor](bug-fork-beside-plain-executor.md), [former-directories](bug-former-directories.md), [former-leaders-keep-memory](bug-former-leaders-keep-memory.md),
+[former-three](bug-former-three.md), [founded-beside-older-node](bug-founded-beside-older-node.md), [freed-by-calls](bug-freed-by-calls.md),
+[freight-shards-advice](bug-freight-shards-advice.md), [full-disk-deletes-before-base](bug-full-disk-deletes-before-base.md), [full-disks-end-reads](bug-full-disks-end-reads.md),
+[full-leaver-never-leaves](bug-full-leaver-never-leaves.md), [full-node-refuses-backups](bug-full-node-refuses-backups.md),
 [full-node-refuses-operator](bug-full-node-refuses-operator.md), [gdb-misses-far-element](bug-gdb-misses-far-element.md), [gdb-misses-own-writes](bug-gdb-misses-own-writes.md),
 [gdb-misses-writes-with-lto](bug-gdb-misses-writes-with-lto.md), [gdb-reads-zeros](bug-gdb-reads-zeros.md), [give-up-for-a-later-member](bug-give-up-for-a-later-member.md),
 [given-up-node-still-runs](bug-given-up-node-still-runs.md), [go-back-unrotates](bug-go-back-unrotates.md), [gone-from-the-line](bug-gone-from-the-line.md),

@@ -852,6 +852,7 @@ The 22 named seeds that had failed on time or progress ran again on `d6fb567e`, 
 Seeds 1210001 to 1210005 on `da3b053e`, with `--waive slow` and no cap on claims, on a machine with four times more work than cores. None lost data or gave a wrong answer, but only two passed.
 In two, objects stayed unusable for 5 to 8 s after their program was cut off or revoked. That may have come from slow readers' claims, which were then taken out again. In one, a call passed its timeout by a second.
 On `57d207e5`, with seeds 1240001 to 1240005 and a less crowded machine, all five passed.
+On `b33aed5c`, with seeds 1710001 to 1710005, none lost data or answered wrongly. One found [a refused allocation](bug-doubled-timeout-overflows.md).
 
 ### Changed tests
 | test | change | the reader's verdict |

@@ -112,8 +112,7 @@ impl<P: Port> Try<P> {
     ) -> Result<bool, Failure> {
         ranges.iter().try_for_each(|&(offset, len)| self.check_range(offset, len as u64))?;
         let now = self.port.now();
-        self.this.chosen_deadline = Some(end.min(now + *timeout));
-        *timeout *= 2;
+        self.this.chosen_deadline = Some(end.min(wait_and_double(now, timeout)));
         Ok(now < end && extents(ranges).all(|extent| self.is_reachable(extent.offset())))
     }
 
@@ -126,6 +125,24 @@ impl<P: Port> Try<P> {
     }
 }
 
+/// When this wait ends. Refusals that come at once can double the timeout any number of times.
+fn wait_and_double(now: Duration, timeout: &mut Duration) -> Duration {
+    now.saturating_add(std::mem::replace(timeout, timeout.saturating_mul(2)))
+}
+
 fn extents(ranges: &[(u64, usize)]) -> impl Iterator<Item = Extent> {
     ranges.iter().flat_map(|&(offset, len)| Extent::split(offset, len as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hundred_quick_refusals_do_not_overflow_the_timeout() {
+        let (now, mut timeout) = (Duration::from_secs(10), Duration::from_secs(1));
+        let ends = Vec::from_iter((0..100).map(|_| wait_and_double(now, &mut timeout).as_secs()));
+        assert_eq!(ends[..3], [11, 12, 14]);
+        assert!(ends.is_sorted());
+    }
 }
