@@ -196,11 +196,11 @@ Each says how the bug showed, its cause, the fix, the test and the cost. [cost-o
 [program-oom-aborts](bug-program-oom-aborts.md), [ptr-reads-outside](bug-ptr-reads-outside.md), [ptr-whole-refused](bug-ptr-whole-refused.md),
 [pure-function-misuse](bug-pure-function-misuse.md), [pure-result-refused](bug-pure-result-refused.md), [read-only-copy-moves](bug-read-only-copy-moves.md),
 [reader-floods](bug-reader-floods.md), [refound-from-first-file](bug-refound-from-first-file.md), [repairs-raise-pairs](bug-repairs-raise-pairs.md),
-[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [second-restore-is-lost](bug-second-restore-is-lost.md),
-[slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md), [slow-handover-fails](bug-slow-handover-fails.md),
-[slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md), [snapshot-blocks-reads](bug-snapshot-blocks-reads.md),
-[stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md), [starved-leader](bug-starved-leader.md),
-[starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
+[retries-at-lost-home-block-line](bug-retries-at-lost-home-block-line.md), [round-trips-leap](bug-round-trips-leap.md), [second-cut-ends-repair](bug-second-cut-ends-repair.md),
+[second-restore-is-lost](bug-second-restore-is-lost.md), [slight-loss-moves-homes](bug-slight-loss-moves-homes.md), [slow-body-holds-others](bug-slow-body-holds-others.md),
+[slow-handover-fails](bug-slow-handover-fails.md), [slow-link-never-commits](bug-slow-link-never-commits.md), [slow-reader-starves](bug-slow-reader-starves.md),
+[snapshot-blocks-reads](bug-snapshot-blocks-reads.md), [stall-at-full-load](bug-stall-at-full-load.md), [stalled-link-tail](bug-stalled-link-tail.md),
+[starved-leader](bug-starved-leader.md), [starved-reader-holds-writers](bug-starved-reader-holds-writers.md), [stolen-job-refused](bug-stolen-job-refused.md),
 [stopped-together-rsync-skips](bug-stopped-together-rsync-skips.md), [symbolic-library-aborts](bug-symbolic-library-aborts.md),
 [tableless-frame-on-fiber](bug-tableless-frame-on-fiber.md), [throttled-leader-keeps-homes](bug-throttled-leader-keeps-homes.md),
 [throwing-calls-slow-others](bug-throwing-calls-slow-others.md), [trap-refuses-shell](bug-trap-refuses-shell.md), [twin-beside-old-disks](bug-twin-beside-old-disks.md),

@@ -836,7 +836,7 @@ All testers and readers were models that had written none of the code.
 | Four readers of the next fixes, for 15 to 35 minutes each | 3 | 6 | 6 | 3 | 2 | 16 of 20 |
 | Three testers of `476bde5d`, for about an hour each | 1 | 2 | 5 | 0 | 2 | at least 4 of 10 |
 | Three testers of `0d43478a`, for an hour each | 1 | 3 | 3 | 1 | 2 | at least 4 of 10 |
-| Six readers of the next fixes, for 10 to 25 minutes each | 1 | 10 | 9 | 0 | 2 | at least 12 of 22 |
+| Six readers of the next fixes, for 10 to 25 minutes each | 1 | 11 | 9 | 0 | 2 | at least 12 of 23 |
 
 Only finds with a case are counted. They are not running out. Between the last two passes of testers, three others found 21 bugs in `b2315566`, and readers of their fixes at least 8 more. Those counts by area were not kept, and some of the readers were cut short.
 A [longer wait for hand-overs](bug-slow-handover-fails.md) was left out for what its reader found. Three fixes were undone for what their readers found: votes for empty replicas of known disks, older `shared_ptr`s and `exception_ptr`s in plain sections, and one deadline for a load's whole step.
