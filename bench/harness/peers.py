@@ -1,6 +1,6 @@
 """Starts the other systems: three flushed copies each, and a commit waits for two, as in Holdfast. Not so Redis.
 
-Each function returns the client's flags. journal/bench-peers.md has the reasons for the settings.
+Each function returns the client's flags. journal/decisions/bench-peers.md has the reasons for the settings.
 """
 
 import contextlib

@@ -19,8 +19,8 @@ pub struct Options {
     #[command(flatten)]
     pub pace: Pace,
     // Off by default, since this case measures waiting for one line. Adds need no turn: they made 267,000 to 275,000 a
-    // second, where reading and writing made about 1,000. Turn it on to measure adds. See journal/runs-contention.md and
-    // journal/contention.md.
+    // second, where reading and writing made about 1,000. Turn it on to measure adds. See journal/runs/contention.md and
+    // journal/decisions/contention.md.
     /// Increment by add, instead of by read and write
     #[arg(long)]
     pub add: bool,

@@ -117,10 +117,10 @@ pub struct LocalNodes {
     pub extra_args: Vec<String>,
     /// For a large process: a fork stops its threads while it copies the page tables, and makes each page fault again.
     /// Off by default, since it needs `setpriv`. Turn it on where the process that starts the nodes also works on the space.
-    /// In the tests it took a large read from 5.5 to 9.4 s down to about 1 s: journal/bug-large-read-times-out.md.
+    /// In the tests it took a large read from 5.5 to 9.4 s down to about 1 s: journal/bugs/large-read-times-out.md.
     pub avoids_fork: bool,
     /// The nodes name their files through their working directory, so that they outlast a rename of the folder. Off by default, since
-    /// their messages then have such paths too. See journal/bug-up-rename-kills-cluster.md.
+    /// their messages then have such paths too. See journal/bugs/up-rename-kills-cluster.md.
     pub outlasts_renames: bool,
     children: BTreeMap<NodeId, Child>,
     starter: Sender<(Command, Sender<io::Result<Child>>)>,

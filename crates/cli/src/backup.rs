@@ -65,7 +65,7 @@ pub struct RestoreArgs {
     check: bool,
     // Off by default. It admits a salvaged backup; there is no gain to measure. It is off because such a backup may hold
     // half a section. Give it when there is no better backup, and check the data afterwards. See
-    // journal/bug-forced-half-section.md.
+    // journal/bugs/forced-half-section.md.
     /// Take a backup that was salvaged with `holdfast force`, knowing that committed sections may be lost, in whole or in part
     #[arg(long)]
     accept_loss: bool,

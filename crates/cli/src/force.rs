@@ -62,7 +62,7 @@ pub struct Args {
     without: Vec<NodeId>,
     // Off by default. It gets out what is left of a lost majority's data; there is no gain to measure. It is off because the
     // result may lack commits, or hold half a section. Give it only when the missing disks will not return. See
-    // journal/bug-discarded-serve.md.
+    // journal/bugs/discarded-serve.md.
     /// Do it, knowing that the backup may lack committed sections, in whole or in part
     #[arg(long)]
     accept_loss: bool,

@@ -27,7 +27,7 @@ pub struct Args {
     ids: Vec<NodeId>,
     // Off by default. It ends a group's wait for a disk; that has no figure, since the wait has no other end. It is off
     // because commits are lost if a remaining disk is an old copy. Give it once the disk is gone for good. See
-    // journal/bug-recovery-waits-for-all.md.
+    // journal/bugs/recovery-waits-for-all.md.
     /// Do it, knowing that commits may be lost if one of the remaining disks is an old copy
     #[arg(long)]
     accept_loss: bool,

@@ -51,14 +51,14 @@ pub struct Args {
     replicas: u32,
     // Off by default, since only the operator knows what fails together. With it, the loss of a rack takes one replica of
     // each group: 1,000 simulated machines lost one domain of 32, and the slowest section took 0.66 s. No run without
-    // domains was compared. Give it wherever machines share power or a switch. See journal/cells.md.
+    // domains was compared. Give it wherever machines share power or a switch. See journal/decisions/cells.md.
     /// The failure domain (a rack, a zone) of each of --machines or --nodes. Replicas spread over them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     domains: Vec<String>,
     // Off below 48 nodes. Cells fill packets: with 200 compute nodes on 12 homes, one cell served 24,996 sections a second
     // with a p99 of 74 ms, against 20,446 and 2,097 ms. They are off in small clusters because each hop adds delay: on 16
     // simulated machines the median rose from 10 to 17 ms. Turn them on for hundreds of compute nodes, with `--cells 1` on a
-    // dozen machines. See journal/cells.md.
+    // dozen machines. See journal/decisions/cells.md.
     /// Group the machines into this many cells, which carry each other's messages in full packets; 0 links every pair
     /// of processes directly [default: 0 below 48 nodes, else about the square root of the number of machines,
     /// or above 128 the cube root]
@@ -66,7 +66,7 @@ pub struct Args {
     cells: Option<u32>,
     // Off by default. With it, groups go on by themselves within seconds of a majority's return, where they would wait for every
     // member or for `give-up`. It is off because one disk that is put back or cloned can then lose commits, unnoticed. Turn it on
-    // where nobody restores snapshots of these machines. See journal/trusted-disks.md.
+    // where nobody restores snapshots of these machines. See journal/decisions/trusted-disks.md.
     /// Promise that no node's disk or machine is ever put back or cloned, so that a majority goes on by itself after
     /// a power loss. See `holdfast trust-disks --help`
     #[arg(long)]

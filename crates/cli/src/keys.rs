@@ -53,7 +53,7 @@ pub struct RotateArgs {
     finish: bool,
     // Off by default. It ends a rotation although somebody holds on to an old key; there is no gain to measure. It is off because it
     // cuts off every node and program whose file was forgotten. Give it when a thief has the old key, or a node stays down. See
-    // journal/keys.md.
+    // journal/decisions/keys.md.
     /// Retire them all the same. Whoever has no new file is cut off until it gets one
     #[arg(long, requires = "finish")]
     force: bool,

@@ -55,12 +55,12 @@ pub struct Args {
     marker_dir: Option<PathBuf>,
     // Off by default. It lets a cluster be founded where no marker can be written; there is no gain to measure. It is off
     // because, left in a start line, it lets volumes that did not mount found a second, empty cluster. Give it once, and
-    // only if --marker-dir has no folder to name. See journal/bug-all-empty.md.
+    // only if --marker-dir has no folder to name. See journal/bugs/all-empty.md.
     /// Found the cluster although the marker cannot be written. Give it at the first start after `init`, and never again
     #[arg(long)]
     first_start: bool,
     // Off by default, since it is for a salvage alone, where it keeps the real directory unchanged. There is no gain to
-    // measure. Give it only with the file that `holdfast force` wrote. See journal/bug-discarded-serve.md.
+    // measure. Give it only with the file that `holdfast force` wrote. See journal/bugs/discarded-serve.md.
     /// With a salvage's file (see `holdfast force --help`): the node copies its directory into this folder, runs on the copy,
     /// and changes nothing in --dir
     #[arg(long, value_name = "FOLDER")]
@@ -78,7 +78,7 @@ pub struct Args {
     log_limit: Option<u64>,
     // Off by default, since the port has no login and no encryption. It shows this node's disk, network and load; neither
     // gain nor cost was measured. Turn it on for monitoring, on an address that only your monitor reaches. See
-    // journal/switches.md.
+    // journal/decisions/switches.md.
     /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
     #[arg(long, value_name = "IP:PORT", requires = "id")]
     metrics: Option<SocketAddr>,

@@ -18,7 +18,7 @@ const PRINT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Watching {
     // Off by default, since an exit code of 0 should mean that the work is done, and that a machine may be switched off. It
     // frees a script to go on meanwhile, so turn it on where the script watches `status` itself. That gain was not measured.
-    // See journal/switches.md.
+    // See journal/decisions/switches.md.
     /// Give the order, and return without waiting for it to be carried out
     #[arg(long)]
     pub no_wait: bool,

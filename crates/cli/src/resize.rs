@@ -43,7 +43,7 @@ pub struct RemoveArgs {
     ids: Vec<NodeId>,
     // Off by default. It lets the removal go on while groups wait for these nodes; there is no gain to measure. It is off
     // because it can lose a write that only a slow machine has. Give it once their disks are gone for good. See
-    // journal/bug-replace-trusts.md.
+    // journal/bugs/replace-trusts.md.
     /// If groups wait for these nodes, give their disks up as `holdfast give-up` does. That may lose commits
     #[arg(long)]
     accept_loss: bool,
@@ -61,7 +61,7 @@ pub struct ReplaceArgs {
     #[arg(long = "id", required = true, value_delimiter = ',', value_name = "N,...")]
     ids: Vec<NodeId>,
     // Off by default. It gains and risks the same as for `remove`, above. Give it once their disks are gone for good. See
-    // journal/bug-replace-trusts.md.
+    // journal/bugs/replace-trusts.md.
     /// If groups wait for these nodes, give their disks up as `holdfast give-up` does. That may lose commits
     #[arg(long)]
     accept_loss: bool,

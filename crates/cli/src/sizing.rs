@@ -1,4 +1,4 @@
-//! How many nodes and homes `holdfast init` chooses for some machines and a size. See journal/large-spaces.md.
+//! How many nodes and homes `holdfast init` chooses for some machines and a size. See journal/decisions/large-spaces.md.
 
 use holdfast_wire::Layout;
 

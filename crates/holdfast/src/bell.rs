@@ -13,7 +13,7 @@ use crossbeam_queue::SegQueue;
 
 /// So few are soon all awake, and help would only make the lane's packets thinner.
 const FEW_CORES: usize = 4;
-/// A lane that has no more to wake in a round is keeping up. See journal/two-sleeps.md.
+/// A lane that has no more to wake in a round is keeping up. See journal/decisions/two-sleeps.md.
 const FEW_SLEEPERS: usize = 24;
 /// How many others each woken section wakes. The lane wakes at least as many.
 const BRANCHES: usize = 2;

@@ -24,7 +24,7 @@ pub struct Options {
     // No fixed limit by default. One can shorten the tail of a steady load: with 4,096 threads, 128 gave 33,100 sections a
     // second and a slowest of 279 ms, against 35,200 and 374 ms for a limit that adapts. It is off because no number suits
     // every load: on very hot data 256 gave 6,500 a second, against over 10,000. Set it only after measuring your own load.
-    // See journal/contention.md.
+    // See journal/decisions/contention.md.
     /// For each lane: writing sections beyond this many wait their turn. With None, the limit follows how often tries
     /// conflict. `HOLDFAST_TRIES_IN_FLIGHT`.
     pub tries_in_flight: Option<usize>,
@@ -33,20 +33,20 @@ pub struct Options {
     // `always` is off by default. Reports from followers took the median commit call from 4.6-5.0 ms to 3.8-4.3 ms between
     // machines, at 300 sections a second, and the default already asks for them under such a light load. They cost three
     // more messages for each home, and under heavy load no gain was measured. Turn it on where round trips are long and
-    // packets are cheap. `never` saves those messages; that gain was not measured either. See journal/follower-reports.md.
+    // packets are cheap. `never` saves those messages; that gain was not measured either. See journal/decisions/follower-reports.md.
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,
     // Off by default. It tells where a slow section waited: its first run showed the cause of calls of 12 s. It is off
     // because every section must then record its waits; that cost was not measured. Turn it on to trace slow sections or
-    // calls. See journal/executor.md.
+    // calls. See journal/decisions/executor.md.
     /// A section or a call that takes this long is described on standard error, wait by wait. `HOLDFAST_LOG_SLOW_MS`.
     pub log_slow: Option<Duration>,
-    // The cap is off by default: see `ClaimBound::cap` for why, and journal/bug-slow-body-holds-others.md.
+    // The cap is off by default: see `ClaimBound::cap` for why, and journal/bugs/slow-body-holds-others.md.
     /// How long a retry may keep other sections waiting: at first (`HOLDFAST_CLAIM_MS`), and at most, when it has doubled
     /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
     pub claim_bound: ClaimBound,
     // Off by default in release builds. It finds writes past a block's end or to a freed one, before they commit. It costs a round trip
-    // for each commit that writes to an older block. Turn it on to hunt for corrupt data. See journal/checking-mode.md.
+    // for each commit that writes to an older block. Turn it on to hunt for corrupt data. See journal/decisions/checking-mode.md.
     /// Whether a try is refused if it writes past a block's end, or to a freed one. With None, it is in debug builds.
     /// `HOLDFAST_CHECK`: 0 or 1.
     pub check_writes: Option<bool>,
@@ -117,7 +117,7 @@ impl Options {
 }
 
 /// Beside a whole cluster, a lone lane gets too small a share of the cores. Between machines a second would double the packets.
-/// See journal/program-counts.md.
+/// See journal/decisions/program-counts.md.
 fn default_lanes(machines: usize) -> usize {
     match cores() / CORES_PER_LANE {
         1 if machines == 1 => 2,

@@ -1,7 +1,7 @@
 //! Keeping a gateway's loop on the cores of a small machine that devices leave alone.
 //!
 //! The scheduler puts a thread that wakes beside whoever woke it. For the loop that is the network or the disk, whose own work then takes
-//! turns with it while other cores are idle. See `journal/runs-fleet.md`.
+//! turns with it while other cores are idle. See `journal/runs/fleet.md`.
 
 use holdfast_wire::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;

@@ -1,7 +1,7 @@
 //! Sharing each core with many other nodes.
 //!
 //! A thread that wakes usually takes the core from one that is running. Where nodes far outnumber the cores, that cuts each round into
-//! pieces, every one of which starts with cold caches. So there they wait their turn. See `journal/quiet.md`.
+//! pieces, every one of which starts with cold caches. So there they wait their turn. See `journal/decisions/quiet.md`.
 
 use std::net::IpAddr;
 

@@ -47,7 +47,7 @@ enum Command {
         report_ms: u64,
         // Off by default. With a queue of one shard, calls made 2,200 to 3,300 sections a second, against 72 to 136. They
         // are not the default because a worker then searches after its call, so its offers are used one period later. Turn
-        // it on for a queue of one shard. See journal/dispatch.md.
+        // it on for a queue of one shard. See journal/decisions/dispatch.md.
         /// Dispatch by calls, which a queue of one shard needs
         #[arg(long)]
         calls: bool,

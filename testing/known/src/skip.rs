@@ -6,7 +6,7 @@ use std::io::Write;
 /// Names a file that gets a line for each skipped test. `make test` prints it last.
 const LIST: &str = "HOLDFAST_SKIPPED";
 // Off by default, so that `make test` passes without root. It keeps a skipped test from passing unseen, so set it on a
-// machine that should run them all. There is no gain to measure. See journal/switches.md.
+// machine that should run them all. There is no gain to measure. See journal/decisions/switches.md.
 /// If this is set, a test that cannot run fails.
 const FORBID: &str = "HOLDFAST_NO_SKIPS";
 

@@ -4,7 +4,7 @@
 //! - [`load`]: the programs that run in it and record what they see
 //! - [`seed`]: one run, drawn from a number: a set-up, a load, faults, healing, and the checks
 //!
-//! Scripted scenarios, in `tests/`, drive the same world by hand. `journal/simulator.md` says what all this can
+//! Scripted scenarios, in `tests/`, drive the same world by hand. `journal/decisions/simulator.md` says what all this can
 //! find and what it cannot.
 
 #![deny(missing_docs)]

@@ -1,8 +1,9 @@
-//! The Markdown files: their links lead somewhere, those in `docs/` name no commits, and the README lists the open bugs.
+//! The Markdown files: their links lead somewhere, those in `docs/` name no commits, and the lists of bugs are current.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
@@ -117,23 +118,20 @@ fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
             marked.extend(calls.filter_map(name));
         }
     }
-    let listed = names_after("KNOWN_ISSUES.md", "## Limits", "| [", "](journal/bug-");
+    let listed = &rows_of("KNOWN_ISSUES.md") | &rows_of("docs/reference/limits.md");
     assert!(listed == marked, "only listed: {:?}; only marked: {:?}", &listed - &marked, &marked - &listed);
 }
 
-/// What stands between `before` and `after` at the start of each line, from the heading on.
-fn names_after(file: &str, heading: &str, before: &str, after: &str) -> BTreeSet<String> {
-    let text = fs::read_to_string(repository().join(file)).unwrap();
-    let lines = text.split_once(heading).unwrap().1.lines();
-    lines.filter_map(|line| Some(line.strip_prefix(before)?.split_once(after)?.0.to_owned())).collect()
+/// The names of the bugs in a page's tables.
+fn rows_of(page: &str) -> BTreeSet<String> {
+    let text = fs::read_to_string(repository().join(page)).unwrap();
+    text.lines().filter_map(|line| Some(line.strip_prefix("| [")?.split_once(']')?.0.to_owned())).collect()
 }
 
 #[test]
-fn the_readme_has_a_line_for_each_open_bug() {
-    assert_eq!(
-        names_after("README.md", "## Known issues", "- `", "`: "),
-        names_after("KNOWN_ISSUES.md", "## Open bugs", "| [", "](journal/bug-")
-    );
+fn the_known_issues_are_as_the_journal_has_them() {
+    let check = Command::new(repository().join("scripts/known-issues")).arg("--check").output().unwrap();
+    assert!(check.status.success(), "{}", String::from_utf8_lossy(&check.stderr));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! [`picks`] draws the sections, `data` commits them to [`record`]s, and the `ledger` counts those that were
 //! acknowledged. Afterwards `verify` scans all the data, and [`audit`] compares it with the counts.
-//! `journal/bench-verification.md` says what that can and cannot see.
+//! `journal/decisions/bench-verification.md` says what that can and cannot see.
 
 pub mod audit;
 pub mod data;

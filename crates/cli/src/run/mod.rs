@@ -68,7 +68,7 @@ pub struct Args {
     dir: PathBuf,
     // Off by default, since many sites empty their local disks after each job, and a job that is killed would then lose its
     // commits. It makes each commit wait for local flushes instead of the file server's. Turn it on wherever the machines have
-    // disks. The gain depends on the server, and was not measured. See journal/jobs.md.
+    // disks. The gain depends on the server, and was not measured. See journal/decisions/jobs.md.
     /// A folder on each machine's own disk for the nodes' data, which makes commits quicker [default: inside DIR]
     #[arg(long, value_name = "FOLDER")]
     disks: Option<PathBuf>,
@@ -85,7 +85,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
     // Off by default. It ends a refusal, so it has no figure. It is off because commits are lost if a remaining disk is an old
-    // copy. Give it once the missing machine is gone for good. See journal/jobs.md.
+    // copy. Give it once the missing machine is gone for good. See journal/decisions/jobs.md.
     /// If the last run made no backup and some of its disks are missing, go on from the others, as `holdfast give-up`
     /// does. With --from, take a salvaged backup
     #[arg(long)]
@@ -113,7 +113,7 @@ struct Shape {
     #[arg(long)]
     port: Option<NonZeroU16>,
     // Off by default, for the reasons given at `init`'s. With it, a job goes on from a majority of the last one's disks with no
-    // --accept-loss. Turn it on where nobody restores snapshots of --disks. See journal/trusted-disks.md.
+    // --accept-loss. Turn it on where nobody restores snapshots of --disks. See journal/decisions/trusted-disks.md.
     /// Promise that no node's disk is ever put back or cloned. See `holdfast trust-disks --help`
     #[arg(long)]
     trust_disks: bool,

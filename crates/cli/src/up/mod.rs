@@ -64,7 +64,7 @@ pub struct Args {
     #[arg(long)]
     detach: bool,
     // Off by default, since a local cluster should heal as one under systemd does. It keeps a killed node down, so turn it
-    // on to watch a cluster run without one. There is no gain to measure. See journal/switches.md.
+    // on to watch a cluster run without one. There is no gain to measure. See journal/decisions/switches.md.
     /// Leave a node that dies down, instead of starting it again after 2 s
     #[arg(long)]
     no_restart: bool,

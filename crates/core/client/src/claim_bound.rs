@@ -14,7 +14,7 @@ pub struct ClaimBound {
     // Off by default. With a cap, nobody waits longer than that for one try of this program's; without one, a body of 3 s
     // holds up the others on its line for 3 s. The gain was not measured. It is off because a section that keeps retrying is
     // promised to commit. Set it where the others' latency matters more than a slow section. See
-    // journal/bug-slow-body-holds-others.md and journal/hung-threads.md.
+    // journal/bugs/slow-body-holds-others.md and journal/decisions/hung-threads.md.
     /// No try gets longer than this. A section that needs longer may then never commit.
     pub cap: Option<Duration>,
 }

@@ -2,7 +2,7 @@
 
 /// Any address will do: nothing is read from it.
 ///
-/// It asks for the first cache. AMD's processors seem to drop hints for the second when memory is busy; see `journal/loops.md`.
+/// It asks for the first cache. AMD's processors seem to drop hints for the second when memory is busy; see `journal/decisions/loops.md`.
 #[inline]
 pub fn prefetch<T>(place: *const T) {
     #[cfg(target_arch = "x86_64")]

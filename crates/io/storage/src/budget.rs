@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::neighbours::Note;
 
 const LOG_PERCENT_OF_DATA: u64 = 400;
-/// Several long logs together outgrow a disk's write cache, which costs more than the extra checkpoints: see `journal/timeline.md`.
+/// Several long logs together outgrow a disk's write cache, which costs more than the extra checkpoints: see `journal/decisions/timeline.md`.
 const SHARED_LOG_PERCENT_OF_DATA: u64 = 200;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;

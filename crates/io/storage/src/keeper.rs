@@ -22,7 +22,7 @@ use crate::neighbours::Note;
 use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};
 
 /// Writing a new segment beforehand saves each of its flushes a file system commit, but doubles the bytes
-/// written. That pays only while flushes are smaller than this; `journal/log.md` has the figures.
+/// written. That pays only while flushes are smaller than this; `journal/decisions/log.md` has the figures.
 const PREWRITE_BELOW_FLUSH_BYTES: u64 = 32 << 10;
 const PREWRITE_STEP_BYTES: u64 = 256 << 10;
 const ASK_AGAIN: Duration = Duration::from_secs(1);

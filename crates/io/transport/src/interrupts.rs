@@ -1,7 +1,7 @@
 //! Keeping our busy threads off the core that takes the disks' interrupts.
 //!
 //! A disk with one queue, as most virtual ones have, finishes every request on one core. The scheduler does not count that work,
-//! so it leaves a node's loop there, and every section then waits for that node. See `journal/interrupt-core.md`.
+//! so it leaves a node's loop there, and every section then waits for that node. See `journal/decisions/interrupt-core.md`.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 

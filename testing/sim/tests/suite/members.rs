@@ -1,5 +1,5 @@
 //! Restarts and old disks in the middle of a move of replicas, where most bugs that lost data have been.
-//! `journal/bugs-members.md` tells their stories.
+//! `journal/runs/bugs-members.md` tells their stories.
 
 use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Envelope, World};

@@ -166,7 +166,7 @@ fn wide_seeds_catch_wrongly_cached_lines() {
 }
 
 #[test]
-#[ignore = "a measurement, for journal/simulator.md; takes minutes"]
+#[ignore = "a measurement, for journal/decisions/simulator.md; takes minutes"]
 fn how_many_seeds_catch_each_bug() {
     const SEEDS: u64 = 2_000;
     std::panic::set_hook(Box::new(|_| {}));
@@ -184,7 +184,7 @@ fn how_many_seeds_catch_each_bug() {
 }
 
 #[test]
-#[ignore = "a measurement, for journal/bugs-calls.md; takes minutes"]
+#[ignore = "a measurement, for journal/runs/bugs-calls.md; takes minutes"]
 fn how_many_seeds_with_calls_catch_each_bug() {
     const SEEDS: u64 = 1_000;
     const ENOUGH: usize = 5;

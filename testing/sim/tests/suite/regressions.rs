@@ -1,4 +1,4 @@
-//! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
+//! Bugs that random runs reach too seldom, staged on purpose. `journal/runs/bugs-simulator.md` tells their stories.
 
 use std::time::Duration;
 

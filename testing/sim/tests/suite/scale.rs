@@ -327,7 +327,7 @@ fn lose_a_cell(mut setup: Setup) {
 }
 
 #[test]
-#[ignore = "a measurement, for journal/cells.md; takes minutes"]
+#[ignore = "a measurement, for journal/decisions/cells.md; takes minutes"]
 fn traffic_by_size_and_design() {
     // No cells is a link for each pair of processes, and one cell a link for each pair of machines.
     let sizes = [(16, 16, 4), (64, 64, 8), (250, 250, 16), (250, 1000, 16)];

@@ -1,4 +1,4 @@
-//! The traps that have broken other systems, each staged on purpose. `journal/simulator.md` lists them.
+//! The traps that have broken other systems, each staged on purpose. `journal/decisions/simulator.md` lists them.
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};

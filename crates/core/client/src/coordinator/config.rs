@@ -15,7 +15,7 @@ pub struct Config {
     pub added: Vec<NodeInfo>,
     /// For the operator: host, program and process id.
     pub name: String,
-    // None by default. `holdfast::Options` says what a fixed limit gains, and when to set one. See journal/contention.md.
+    // None by default. `holdfast::Options` says what a fixed limit gains, and when to set one. See journal/decisions/contention.md.
     /// Writing tries beyond this many wait their turn: more would only add conflicts. With None, it adapts.
     pub tries_in_flight: Option<usize>,
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
@@ -28,7 +28,7 @@ pub struct Config {
     pub local_node: Option<NodeId>,
     /// The records of a fenced epoch's last tries are kept for two days. While they take more than this, no further epoch begins.
     pub most_record_bytes: usize,
-    // None by default. `holdfast::Options::log_slow` says what it gains, and when to turn it on. See journal/executor.md.
+    // None by default. `holdfast::Options::log_slow` says what it gains, and when to turn it on. See journal/decisions/executor.md.
     /// Without one, nothing keeps a record of its waits.
     pub slow_log: Option<SlowLog>,
 }
@@ -61,7 +61,7 @@ pub enum Direct {
     /// While few commits are under way, and only in a cluster without cells.
     WhenLight,
     // Not the default. `holdfast::Options::direct` says what it gains, and when to turn it on. See
-    // journal/follower-reports.md.
+    // journal/decisions/follower-reports.md.
     /// Whatever the load.
     Always,
 }

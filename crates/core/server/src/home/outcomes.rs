@@ -29,7 +29,7 @@ const BLOCK_BITS: u64 = 512;
 /// The room for commits that is kept however few there are.
 const LEAST_RECORDS: usize = 1 << 14;
 
-/// About what a table takes. `journal/outcomes-in-doubt.md` has the measurements.
+/// About what a table takes. `journal/decisions/outcomes-in-doubt.md` has the measurements.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weight {
     pub memory_bytes: u64,

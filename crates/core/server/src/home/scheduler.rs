@@ -3,7 +3,7 @@
 //! A home serves each line by age. So an old section that waits for one line keeps its others idle, and such waits form chains. The
 //! scheduler knows all the lines of each section that asks, at whichever homes. It lets a section overtake older ones that cannot start
 //! yet, within two bounds: never the one that is first in line for all of its lines, and none that has waited half as long again.
-//! See journal/crowd.md.
+//! See journal/decisions/crowd.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

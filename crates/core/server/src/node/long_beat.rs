@@ -2,7 +2,7 @@
 //!
 //! There a section spends most of its time waiting for a core, and each thin packet or frame takes that from others. So leaders append only
 //! on a *long beat*, by the clock that the nodes share. Each node then has one flush for all of a beat's entries, and a try gets
-//! its votes together. The beat follows the time for which tries are open anyway. See `journal/long-beat.md`.
+//! its votes together. The beat follows the time for which tries are open anyway. See `journal/decisions/long-beat.md`.
 
 use std::time::Duration;
 

@@ -44,7 +44,7 @@ pub struct GroupView {
     /// The operator wants [its disks trusted](crate::trust). That takes effect once the group has committed it in its own log.
     ///
     /// With it, a majority recovers from a power loss with no operator. It is off by default, since one disk that is put back or cloned
-    /// could then lose commits. Turn it on where that never happens. See journal/trusted-disks.md.
+    /// could then lose commits. Turn it on where that never happens. See journal/decisions/trusted-disks.md.
     pub trusts_disks: bool,
 }
 

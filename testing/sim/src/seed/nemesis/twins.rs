@@ -44,7 +44,7 @@ impl Nemesis {
         let Some(&node) = world.twinned().choose(&mut world.rng) else { return };
         let forgetful = self.spoiled.filter(|&spoiled| world.is_successor_forgotten(node, spoiled));
         // To these two, it would be as if the twin had only paused and the other restarted, and they must recover from that by
-        // themselves. See `journal/bug-twin-in-a-pair.md`.
+        // themselves. See `journal/bugs/twin-in-a-pair.md`.
         if forgetful.is_some_and(|other| world.has_a_log_of_the_root(other)) {
             return;
         }

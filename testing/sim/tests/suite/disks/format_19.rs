@@ -1,7 +1,7 @@
 //! Directories of disk format 19, in which replicas had differed, as the simulator of release `94057aa9` left them.
 //!
 //! Each file has every node's directory and note, in postcard. Home 0 has a commit to each page, and then one more to page 0. Node 1
-//! got that one wrong, unless a test says otherwise. `journal/halting.md` has the stagings.
+//! got that one wrong, unless a test says otherwise. `journal/decisions/halting.md` has the stagings.
 
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::Position;

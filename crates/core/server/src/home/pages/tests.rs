@@ -122,7 +122,7 @@ fn pages_that_are_dropped_are_freed_later() {
 }
 
 #[test]
-#[ignore = "a measurement, for journal/large-homes.md; takes 6 GiB, and wants --release"]
+#[ignore = "a measurement, for journal/decisions/large-homes.md; takes 6 GiB, and wants --release"]
 fn how_long_the_longest_steps_take_with_6_gib() {
     use std::time::{Duration, Instant};
     const COUNT: u64 = 6 << 18;

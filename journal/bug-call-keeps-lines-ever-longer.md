@@ -1,13 +1,0 @@
-# call-keeps-lines-ever-longer: a slow call held up sections for seconds
-
-**How it showed.** By reading, and then staged: a call's misses each took twice as long as the one before. A younger section then waited over 2 s for a line that the call had gathered, and that was not locked.
-
-**Found by.** Not recorded. It was found by reading.
-
-**Cause.** A call keeps its lines from younger sections for 0.2 s without getting on. That doubled whenever it proved too short, with no limit.
-
-**Fix.** A call is declined once that time would pass a second. A plain cap would have let it lose its lines at every step, and never end.
-
-**Test.** `calls::gathering::a_call_whose_misses_get_ever_slower_does_not_keep_its_lines_ever_longer`.
-
-**Cost.** A call with three misses of over 0.2, 0.4 and 0.8 s begins again in its caller.

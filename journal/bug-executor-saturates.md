@@ -1,16 +1,0 @@
-# executor-saturates: calls wait for seconds when more come than one thread can run (partly open)
-
-**How it showed.** On 64 machines, calls took up to 11 s once the executor was [at its limit](successors.md#results), with 7,000 to 16,000 calls a second. In the simulator, 3,000 calls of 1 ms each came at once, and the last took 3.05 s.
-
-**Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T3.
-
-**Cause.** One thread runs all the busy calls, and nothing limited the wait for it.
-
-**Fix.** A call that has waited a second for its turn is declined, and runs in its caller, if at most 32 calls are about its address. Spread over 500 lines, those calls now end within 1.05 s.
-
-**Still open.** A larger crowd goes on waiting. One line is serial: its calls take the sum of their runs, wherever they run, and as plain sections each takes a commit besides.
-We tried declining those too, and the last of 3,000 then took 4.2 s in place of 3.05 s. Only an error could end such a call sooner, and a program that wants one can set a timeout.
-
-**Test.** `calls::saturated::calls_about_many_lines_go_back_to_their_callers_in_time`. For the rest, `calls_about_one_line_keep_the_bound` is expected to fail.
-
-**Cost.** One more count for each call in the executor. A declined call takes its lines from the executor. The rule has not been measured on many machines.

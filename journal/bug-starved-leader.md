@@ -1,23 +1,0 @@
-# starved-leader: a leader that is short of a core keeps its groups for over a second (open)
-
-**How it shows.** A node waits 55 to 150 ms for a core after each round. It hands over after 1.2 to 1.5 s, and until then each of its turns at a busy line takes several such waits.
-Sections that already wait for that line then pass the 2 s. Staged, a line with waits of 1.6 s has one of 2.9 s.
-
-**Found by.** Tracing the six runs of 104,464 that [missed the bound under one fault](checks.md#fresh-seeds-on-trailing-prepares-and-dormant-groups). All replay at `28632777`.
-
-| seed | slowest | cause |
-|---|---|---|
-| `--limps` 884041056 | 2.15 s | This: the leader of the root and of a home hands over after 1.37 s. |
-| `--limps` 884341514 | 2.33 s | The same, after 1.50 s. |
-| `--cells --limps` 884411297 | 2.12 s | The same, after 1.44 s, for a home's leader that is also the program's gateway. |
-| `--cells --limps` 884412658 | 3.05 s | The same, after 1.23 s. That machine's program then [goes on claiming](bug-limping-seeds.md) the three registers. |
-| `--cells --calls` 884401071 | 2.01 s | [calls-through-slow-cells](bug-calls-through-slow-cells.md), with a packet every 4 ms. |
-| `--cells` 884020987 | 2.14 s | **Fixed.** A program's gateway was cut off. It sounded out each node for 250 ms in turn, that gateway included, and left after 1.4 s. |
-
-`--calls --limps` 883504128 and 883504142 pass at that commit, so they were not traced.
-
-**Cause.** The quick verdict needs three round trips in a row of over 100 ms, and such waits straddle that. The slow one needs nine of the last twelve to stand out, and a starved node probes less often than every 100 ms.
-
-**Why it is open.** A lower limit only moves the waits that straddle it, and makes [a busy leader lose its homes](bug-load-causes-failover.md) more often. No other fix was tried.
-
-**Test.** `limping::nor_does_a_leader_of_a_busy_line_that_is_short_of_a_core`, expected to fail. The gateway's fix has `a_useless_gateway_gets_no_turn_among_those_that_might_replace_it`.

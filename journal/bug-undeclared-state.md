@@ -1,25 +1,0 @@
-# undeclared-state: a procedure reads the executor's value of a variable that was not declared (open)
-
-**How it shows.** A program declares that its procedures depend on nothing, and one of them reads a global or a thread-local. Once its line is busy, it gets the executor's value.
-
-**Found by.** A model reading the documents.
-
-**Cause.** A [declaration](bug-procedure-reads-globals.md) is taken on trust.
-
-**Why no fix keeps calls.** Take two processes of one build that have declared the same, and a procedure that returns a byte of its process. Let that byte be equal in one run and differ in another.
-The library gets the same arguments in both runs, so it can treat them differently in only three ways:
-
-| way | why not |
-|---|---|
-| Compare the processes' memory | The byte may be anywhere that a pointer leads, and any two processes differ somewhere. [A hash of only the executable's variables](bug-procedure-reads-globals.md#where-it-cannot) already parted four identical ones. |
-| Watch the procedure's loads | Without instrumentation that takes page faults. Every procedure reads its process's own pages: the table by which it calls `hf_read`, the stack guard, `malloc`'s state. They hold addresses that differ, and nothing tells them from a setting. So every call would be declined. |
-| Run each call in its caller too, before it commits | Then the busy line's value travels to the caller and back for each call, which is a section. That was measured: about 110 calls a second in place of 7,000 to 11,000, and 8.7 s for the slowest. |
-
-Each ends with no call running in another process. A program gets that today by declaring nothing, which is the default. `plain::call` is instrumented, and has no such gap.
-
-**What was tried.** Two narrower guards were built as a small C program that is linked with the library.
-
-- **Hide only the executable's variables during a run.** Protection keys could do that for one thread, but the test machine has none (`pkey_alloc` fails). `mprotect` does it for all threads. With a variable hidden for half of the time, 142,601 of another thread's 1,170,501 `read` calls into it failed with `EFAULT`, which no handler sees.
-- **Keep a call in its thread if that has changed a thread-local variable.** After one section the thread's variables differed from their first values in 42 bytes of the C library and 91 of Holdfast's, which in Rust is a part of the executable. In C the executable alone can be compared, but a counter that no procedure reads made it differ too. So correct programs would lose their executors, and globals would still get through.
-
-**Test.** `so_does_one_whose_declaration_leaves_a_variable_out`, which is expected to fail.
