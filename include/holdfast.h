@@ -254,22 +254,23 @@ int hf_is_in_body(void);
 hf_status hf_refuse_in_body(void);
 void hf_as_body(void (*body)(void *arg), void *arg);
 
-/* A procedure is the body of a call. It must have no effect but through `section` and `output`: it may
- * run many times, also on a thread of the library's, until hf_detach returns. So it must read no
- * thread-local variable. It runs only where the locale and the time zone are its caller's, and the
- * stack is as large. A call from a thread in another floating-point mode than the definition's runs
- * in that thread. Any program that may write can send it any input. It returns as hf_run's body
- * does. Input and output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
- * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
+/* A procedure is the body of a call. It must have no effect but through `section` and `output`, since
+ * it may run many times. It returns as hf_run's body does. Input and output may each have 64 KiB, and
+ * are aligned to 16 bytes; output starts as zeroes. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
                                   void *output, void *arg);
-/* Defines a procedure whose calls run only in this process, so processes take turns at a busy address.
+/* Defines a procedure whose calls run in the threads that make them, at the pace of hf_run.
  * A name has 1 to 1,024 bytes. Defining one again is HF_INVALID, unless nothing differs. */
 hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, size_t output_len,
                     void *arg);
-/* Like hf_define, for a procedure whose calls may run in other processes, where it sees their `arg` and
- * variables. `state` declares the values of all of those that it depends on, and is NULL, 0 if there
- * are none. They must not change afterwards. The bytes are read only now, and should hold no address.
+/* Like hf_define, for a procedure whose busy calls run on a thread of the library's, in any process,
+ * until hf_detach returns. It sees that process's `arg` and variables. `state` declares the values of
+ * all of those that it depends on, and is NULL, 0 if there are none. They must not change afterwards.
+ * The bytes are read only now, and should hold no address. It must read no thread-local variable, and
+ * must check its input, which any program that may write can send.
+ * It runs only where the locale and the time zone are its caller's, and the stack is as large. A call
+ * from a thread in another floating-point mode than the definition's runs in that thread. So does one
+ * that returns an HF_CONFLICT of its own on the library's thread.
  * Processes run each other's calls if they have declared the same bytes for the same function, name,
  * output_len and floating-point mode, and had the same builds of the executable and of all libraries
  * loaded then. Code that was made at run time runs only in its own process, as does any beside a
@@ -277,10 +278,10 @@ hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, s
 hf_status hf_define_shared(hf_space *space, const char *name, hf_procedure procedure,
                            size_t output_len, void *arg, const void *state, size_t state_len);
 /* Like hf_run, for data that many threads fight over. `about` is the address at which the caller
- * expects them to meet, and only a hint. Calls about a busy address gather in one process, which
- * runs many of them in turn as one section. So a procedure may see, in one consistent state, the
- * writes of whole earlier calls that are not yet saved. Its own are saved only if those are, and
- * its output is handed over only then.
+ * expects them to meet, and only a hint. A shared procedure's calls about a busy address gather in
+ * one process, which runs many of them in turn as one section. So it may see, in one consistent
+ * state, the writes of whole earlier calls that are not yet saved. Its own are saved only if those
+ * are, and its output is handed over only then.
  * HF_OK: it took effect exactly once, between this call and its return, and `output` is from that
  * run, whichever processes died meanwhile. Any other status: it had no effect, took none from the
  * calls beside it, and left `output` alone. It never returns HF_UNKNOWN: it waits until it has

@@ -13,6 +13,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [calls-exactly-once](decisions/calls-exactly-once.md): a call has one witness, whose log decides that it ran once
 - [batches-side-by-side](decisions/batches-side-by-side.md): independent batches of calls in flight together, a cheaper call, and keys
 - [executor](decisions/executor.md): running everybody's calls on one copy of the busy lines, and who yields a line
+- [unwatched-calls](decisions/unwatched-calls.md): a call leaves its thread only if it is watched or explicitly shared
 - [sharing-lines](decisions/sharing-lines.md): why plain sections and an executor starved each other of read-mostly lines
 - [successors](decisions/successors.md): warming a new executor, and why one thread is still not enough on 64 machines
 - [following-pointers](decisions/following-pointers.md): a home sends what a read leads to

@@ -163,7 +163,6 @@ struct Call {
   static_assert(std::is_invocable_v<const Body &>, "a call's body takes no argument, and cannot be mutable");
   using Value = std::decay_t<std::invoke_result_t<Body &>>;
   static_assert(holdfast::detail::check_callable<Body, Value>());
-  static constexpr bool is_watched = true;
 
   // Only its twin runs.
   static void run(void *self) {

@@ -1,4 +1,4 @@
-// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call.
+// How a lambda becomes a procedure. This is the machinery behind plain::call.
 //
 // Each type of lambda gets a procedure of its own, whose input is the closure's bytes. Only a plain result can come back
 // from another process. Whenever a run there ends in another way, such as by an exception, the procedure declines the
@@ -22,7 +22,6 @@
 #include <memory>
 #include <new>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <type_traits>
 #include <utility>
@@ -265,21 +264,13 @@ hf_status reply_with(Room<Result<Value>> &result, void *output) {
   return HF_OK;
 }
 
-// ---- Declared state ----
-
-// The values of the process's own that its lambdas depend on. None, if its program has not said.
-struct Declaration {
-  std::optional<std::string> state;
-};
-
 // ---- Names and definitions ----
 
 // One type of lambda. It is a static variable, made as the program starts, so that a process can execute calls that it
 // has not made itself.
 class Procedure {
  public:
-  Procedure(hf_procedure serve, std::size_t output_len, bool is_watched) noexcept
-      : serve_(serve), output_len_(output_len), is_watched_(is_watched) {
+  Procedure(hf_procedure serve, std::size_t output_len) noexcept : serve_(serve), output_len_(output_len) {
     take_name();
     next_ = newest_.load();
     while (!newest_.compare_exchange_weak(next_, this)) {}
@@ -287,15 +278,14 @@ class Procedure {
   Procedure(const Procedure &) = delete;
 
   // A failure is reported to whoever makes that call.
-  static void define_all(hf_space *space, const Declaration &declared) {
-    for (const Procedure *procedure = newest_.load(); procedure; procedure = procedure->next_) procedure->define(space, declared);
+  static void define_all(hf_space *space) {
+    for (const Procedure *procedure = newest_.load(); procedure; procedure = procedure->next_) procedure->define(space);
   }
 
   // A closure that cannot leave this process is not sent. The call still goes to the executor, which declines it for
   // its empty input. So it keeps a call's promise never to end in doubt.
   template <class Body>
-  hf_status call(hf_space *space, std::optional<std::uint64_t> key, hf_addr about, const Body &body, void *output,
-                 const Declaration &declared = {}) const {
+  hf_status call(hf_space *space, std::optional<std::uint64_t> key, hf_addr about, const Body &body, void *output) const {
     const void *const input = &reinterpret_cast<const char &>(body);
     const std::size_t input_len = may_point_into_process(body) ? 0 : sizeof(Body);
     const auto make = [&] {
@@ -305,16 +295,13 @@ class Procedure {
     const hf_status status = make();
     if (status != HF_INVALID) return status;
     // It may be from a library that was loaded after the space was attached. A call that failed has had no effect.
-    const hf_status defined = define(space, declared);
+    const hf_status defined = define(space);
     return defined == HF_OK ? make() : defined;
   }
 
  private:
-  hf_status define(hf_space *space, const Declaration &declared) const {
-    if (is_watched_) return hf_define_shared(space, name_, serve_, output_len_, nullptr, nullptr, 0);
-    if (!declared.state) return hf_define(space, name_, serve_, output_len_, nullptr);
-    return hf_define_shared(space, name_, serve_, output_len_, nullptr, declared.state->data(), declared.state->size());
-  }
+  // It declines a call before it would read any of an executor's variables, so it has no state to declare.
+  hf_status define(hf_space *space) const { return hf_define_shared(space, name_, serve_, output_len_, nullptr, nullptr, 0); }
 
   // The compiler's names for lambdas repeat between files. This variable's place in its executable or library does not,
   // and is the same in every process of one build. hf_define_shared tells builds apart.
@@ -355,8 +342,6 @@ class Procedure {
 
   const hf_procedure serve_;
   const std::size_t output_len_;
-  // It declines a call before it would read any of an executor's variables, so it needs no declaration.
-  const bool is_watched_;
   const Procedure *next_;
   char name_[longest_file_name + 48];
 };
@@ -366,7 +351,7 @@ template <class Server>
 struct __attribute__((visibility("hidden"))) ProcedureOf {
   // A function, since another static variable's initialiser may make the call before `at_start` is made.
   static const Procedure &get() {
-    static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>), Server::is_watched);
+    static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>));
     static_cast<void>(&at_start);
     return procedure;
   }

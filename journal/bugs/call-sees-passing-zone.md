@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: A call can run in another time zone, if its executor's program sets that and puts it back within the run. Rarely, so it can in another global locale of C++. A process whose executor has seen two changes executes no more.
-workaround: Do not change them for a moment in a program with shared procedures.
-tests: [`no_call_counts_that_has_run_in_a_passing_zone`](../../crates/holdfast/tests/zones.rs)
+status: fixed
 ---
-# call-sees-passing-zone: a call runs in a time zone that its executor's program has set for a moment (partly open)
+# call-sees-passing-zone: a call runs in a time zone that its executor's program has set for a moment
 
 **Found by.** A model testing the clients.
 
@@ -17,7 +13,7 @@ tests: [`no_call_counts_that_has_run_in_a_passing_zone`](../../crates/holdfast/t
 
 The locale needs no such luck. The GNU C library counts each `setlocale` in `_nl_msg_cat_cntr`, which it exports, and a run during which that has grown does not count.
 
-**What is open.** A zone that is set and put back within one run, before two changes were seen. So is a global C++ locale, if the one that comes back has no name, or comes back just as the run ends.
+**What that leaves.** A zone that is set and put back within one run, before two changes were seen. So is a global C++ locale, if the one that comes back has no name, or comes back just as the run ends.
 The zone belongs to the whole process, and the C library keeps no count of its changes. Four ways to get one were built as small C programs, on glibc 2.36, with `TZ` unset, a rule and a zone's name:
 
 | way | how it failed |
@@ -29,6 +25,8 @@ The zone belongs to the whole process, and the C library keeps no count of its c
 
 None closes the gap, and the last three change what correct programs do, so none is in the library.
 
-**Test.** `no_call_counts_that_has_run_in_a_passing_zone`, whose second part is expected to fail.
+**The end of it.** Only a `plain::call`, which declines before it uses the zone, and an explicitly shared procedure now reach an executor: [unwatched-calls](../decisions/unwatched-calls.md). For the second, a zone is state that it depends on, and which must not change. The guarantees say so.
+
+**Tests.** `a_passing_locale_spoils_no_call_and_a_zone_that_comes_back_ends_executing`, and the case `a_time_zone` of `nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer`.
 
 **Cost.** A process whose executor has seen two changes runs its calls at the speed of sections from then on. A call runs again in its caller if its run met a `setlocale`, even one that changed nothing.

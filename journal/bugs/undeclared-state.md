@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: A procedure that reads a variable which its declaration leaves out, or a thread-local one, gets the executor's value once its line is busy.
-workaround: Declare all that it reads, pass thread-local values as input, or use `plain::call`.
-tests: [`so_does_one_whose_declaration_leaves_a_variable_out`](../../crates/ffi/tests/suite/calls.rs)
+status: fixed
 ---
-# undeclared-state: a procedure reads the executor's value of a variable that was not declared (open)
+# undeclared-state: a procedure reads the executor's value of a variable that was not declared
 
 **How it shows.** A program declares that its procedures depend on nothing, and one of them reads a global or a thread-local. Once its line is busy, it gets the executor's value.
 
@@ -29,4 +25,8 @@ Each ends with no call running in another process. A program gets that today by 
 - **Hide only the executable's variables during a run.** Protection keys could do that for one thread, but the test machine has none (`pkey_alloc` fails). `mprotect` does it for all threads. With a variable hidden for half of the time, 142,601 of another thread's 1,170,501 `read` calls into it failed with `EFAULT`, which no handler sees.
 - **Keep a call in its thread if that has changed a thread-local variable.** After one section the thread's variables differed from their first values in 42 bytes of the C library and 91 of Holdfast's, which in Rust is a part of the executable. In C the executable alone can be compared, but a counter that no procedure reads made it differ too. So correct programs would lose their executors, and globals would still get through.
 
-**Test.** `so_does_one_whose_declaration_leaves_a_variable_out`, which is expected to fail.
+**It was wider than this.** It took no declaration at all: `hf_define` and `Space(file)` gave a procedure an executor in its own process, where 799 of 800 busy calls read another thread's thread-local.
+
+**Fix.** Such calls stay in their threads, and `depends_on` is gone: [unwatched-calls](../decisions/unwatched-calls.md). A false declaration in C or Rust is the program's fault, which the guarantees state, so its expected failure was deleted.
+
+**Tests.** `a_c_procedure_sees_its_callers_variables_and_thread_locals`, `a_lambda_that_is_not_watched_stays_in_its_thread` and `a_procedure_that_is_not_shared_stays_in_its_callers_thread`.

@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 fn transfer_for_ever(space: &Space) -> Result<()> {
     // Any error ends the program, so it outwaits the faults of a test on a busy machine.
     space.set_timeout(std::time::Duration::from_secs(120));
-    let procedure = space.define("transfer", transfer)?;
+    let procedure = space.define_shared("transfer", (), transfer)?;
     let bank: Addr = space.run_read_only(|section| section.root_get("bank"))?;
     let work = |teller: u64| -> Result<()> {
         loop {

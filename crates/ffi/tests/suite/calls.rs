@@ -3,7 +3,6 @@
 use std::fs;
 use std::path::PathBuf;
 
-use holdfast_known::known_race;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, program, run, shell};
@@ -185,34 +184,22 @@ fn nor_do_two_releases_of_a_plugin_in_one_process() {
 }
 
 #[test]
-fn a_c_procedure_sees_its_callers_variables() {
+fn a_c_procedure_sees_its_callers_variables_and_thread_locals() {
     run_other_bodies("-Wl,--build-id", "variables");
 }
 
 #[test]
-fn so_does_one_that_declares_them() {
+fn a_shared_procedure_sees_the_variables_that_it_declares() {
     run_other_bodies("-Wl,--build-id", "declared_variables");
 }
 
 #[test]
-fn so_does_one_whose_declaration_leaves_a_variable_out() {
-    known_race("undeclared-state", "got.where.build == BUILD", || {
-        run_other_bodies("-Wl,--build-id", "omitted_variables")
-    });
-}
-
-#[test]
+#[cfg(target_arch = "x86_64")]
 fn no_forged_capture_reaches_an_executors_memory() {
     let cluster = Cluster::start(1, 2);
-    let binary = compile(
-        &cluster,
-        "g++ -std=c++17 -O1 -no-pie -fno-pie",
-        &program("cpp/calls/forged.cpp"),
-        "holdfast",
-    );
-    known_race("unchecked-closures", "has_read_own_memory", || {
-        run(&cluster, &binary, &["a_pointer_to_a_variable"]);
-    });
+    let compiler = "g++ -std=c++17 -O1 -no-pie -fno-pie";
+    let binary = compile(&cluster, compiler, &program("cpp/calls/forged.cpp"), "holdfast-plain");
+    run(&cluster, &binary, &["a_pointer_to_a_variable"]);
 }
 
 fn run_surroundings(cases: &[&str]) {
@@ -239,14 +226,12 @@ fn an_executors_stack_has_a_cap_and_a_call_that_has_more_stays_in_its_thread() {
 }
 
 #[test]
-fn a_lambda_leaves_its_process_only_for_one_that_has_declared_the_same_state() {
+fn a_lambda_that_is_not_watched_stays_in_its_thread() {
     let cluster = Cluster::start(1, 2);
     for compiler in ["g++ -std=c++17 -O2", "clang++ -std=c++20 -O1"] {
         let compiler = format!("{compiler} -Wextra -pedantic");
-        let binary = compile(&cluster, &compiler, &program("cpp/calls/declared.cpp"), "holdfast");
-        for case in ["undeclared", "declared", "values", "whole_values"] {
-            run(&cluster, &binary, &[case]);
-        }
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/own_thread.cpp"), "holdfast");
+        run(&cluster, &binary, &["lambdas_read_their_callers_variables"]);
     }
 }
 
@@ -282,6 +267,7 @@ fn a_process_whose_exit_would_go_unheard_executes_no_calls() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 fn lambdas_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
     let twin = program("cpp/calls/twin.cpp");
@@ -289,27 +275,29 @@ fn lambdas_with_gcc_and_clang() {
     // The heap starts at random within a gibibyte after the executable. From the usual place it would now and then cover a
     // number that must travel, such as 7 read three bytes early. From here it cannot, and addresses still have only 32 bits.
     let low = "g++ -std=c++17 -O0 -no-pie -fno-pie -Wl,-Ttext-segment=0x48000000";
-    for compiler in [low, "g++ -std=c++17 -O2 -fno-rtti", "clang++ -std=c++20 -O2"] {
+    for compiler in [low, "g++ -std=c++17 -O2 -fno-rtti", "clang++ -Wno-unknown-attributes -std=c++20 -O2"] {
         let compiler = format!("{compiler} -Wextra -pedantic");
         for (number, path) in [(3, "libtwin.so"), (4, "namesake/libtwin.so")] {
             let compiler = format!("{compiler} -shared -fPIC -DNUMBER={number}");
-            fs::rename(compile(&cluster, &compiler, &twin, "holdfast"), cluster.folder().join(path)).unwrap();
+            fs::rename(compile(&cluster, &compiler, &twin, "holdfast-plain"), cluster.folder().join(path))
+                .unwrap();
         }
         let compiler = format!("{compiler} '{}'", twin.display());
-        let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/sent.cpp"), "holdfast-plain");
         run(&cluster, &binary, &["libraries_of_one_name_keep_their_own_lambdas"]);
         run(&cluster, &binary, &["lambdas_in_the_caller_and_in_an_executor"]);
     }
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 fn no_run_counts_once_its_process_has_begun_to_exit() {
     let cluster = Cluster::start(1, 2);
     let compiler = format!("g++ -std=c++17 -O1 '{}'", program("cpp/calls/twin.cpp").display());
-    let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+    let binary = compile(&cluster, &compiler, &program("cpp/calls/sent.cpp"), "holdfast-plain");
     run(&cluster, &binary, &["executors_exit_without_detaching"]);
     let compiler = format!("{compiler} -Wl,--no-as-needed,-lc");
-    let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+    let binary = compile(&cluster, &compiler, &program("cpp/calls/sent.cpp"), "holdfast-plain");
     run(&cluster, &binary, &["lambdas_stay_where_an_exit_would_go_unheard"]);
 }
 
@@ -363,6 +351,7 @@ fn nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer() {
             "names_of_roots",
             "a_library_function_through_a_pointer",
             "a_clock",
+            "a_time_zone",
         ] {
             run(&cluster, &binary, &[case]);
         }
@@ -387,6 +376,7 @@ fn no_refusal_of_a_block_harms_the_executor() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 fn a_lambda_that_cannot_be_sent_does_not_compile() {
     let cluster = Cluster::create(1, 1, |_| ());
     let source = program("cpp/calls/misuse.cpp");
@@ -397,11 +387,11 @@ fn a_lambda_that_cannot_be_sent_does_not_compile() {
         "result is sent as bytes",
         "cannot be mutable",
         "may each have 64 KiB",
-        "name what a pointer leads to",
     ];
-    for compiler in ["g++", "clang++"] {
+    for compiler in ["g++", "clang++ -Wno-unknown-attributes"] {
         for (case, complaint) in complaints.into_iter().enumerate() {
-            let flags = format!("-std=c++17 -fsyntax-only -DCASE={case} $(pkg-config --cflags holdfast)");
+            let flags =
+                format!("-std=c++17 -fsyntax-only -DCASE={case} $(pkg-config --cflags holdfast-plain)");
             let line = format!("{compiler} {flags} '{}' 2>&1 && echo it compiles; true", source.display());
             let said = shell(&cluster, &line);
             assert!(said.contains(complaint), "{compiler}, case {case}: {said}");

@@ -514,23 +514,36 @@ fn a_procedure_leaves_its_process_only_for_one_that_has_declared_the_same_state(
     }
     let (_cluster, spaces) = start_three();
     (100..).zip(&spaces).for_each(|(mark, space)| space.set_timeout(Duration::from_secs(mark)));
-    let undeclared = spaces.each_ref().map(|space| space.define("undeclared", whose));
     let states = ["north", "north", "south"].map(String::from);
-    let declared = [0, 1, 2].map(|nth| spaces[nth].define_shared("declared", &states[nth], whose));
-    for (procedures, kinds) in [(undeclared, [0, 1, 2]), (declared, [0, 0, 2])] {
-        let procedures: Vec<_> = procedures.into_iter().map(Result::unwrap).enumerate().collect();
-        let (executed, moved) = ([0; 3].map(AtomicU64::new), AtomicU64::new(0));
-        let is_enough = || {
-            executed.iter().all(|count| count.load(Ordering::Relaxed) >= 200)
-                && (kinds[0] != kinds[1] || moved.load(Ordering::Relaxed) > 0)
-        };
-        crowd(&procedures, is_enough, |(own, procedure)| {
-            let [runner, was_executed] = procedure.call(at(COUNTER), &0).unwrap();
-            executed[*own].fetch_add(was_executed as u64, Ordering::Relaxed);
-            moved.fetch_add(u64::from(runner != *own as i64), Ordering::Relaxed);
-            assert_eq!(kinds[runner as usize], kinds[*own], "a call ran on another's state");
-        });
-    }
+    let procedures =
+        [0, 1, 2].map(|nth| (nth, spaces[nth].define_shared("declared", &states[nth], whose).unwrap()));
+    let (executed, moved) = ([0; 3].map(AtomicU64::new), AtomicU64::new(0));
+    let is_enough = || {
+        executed.iter().all(|count| count.load(Ordering::Relaxed) >= 200) && moved.load(Ordering::Relaxed) > 0
+    };
+    crowd(&procedures, is_enough, |(own, procedure)| {
+        let [runner, was_executed] = procedure.call(at(COUNTER), &0).unwrap();
+        executed[*own].fetch_add(was_executed as u64, Ordering::Relaxed);
+        moved.fetch_add(u64::from(runner != *own as i64), Ordering::Relaxed);
+        assert_eq!(states[runner as usize], states[*own], "a call ran on another's state");
+    });
+}
+
+#[test]
+fn a_procedure_that_is_not_shared_stays_in_its_callers_thread() {
+    thread_local!(static OWN_NUMBER: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    let whose = |section: &mut Section, (): &()| bump(section, at(COUNTER), 1).map(|()| OWN_NUMBER.get());
+    let (_cluster, spaces) = start_three();
+    let procedures = spaces.each_ref().map(|space| space.define("whose", whose).unwrap());
+    let calls = AtomicU64::new(0);
+    crowd(
+        &procedures,
+        || calls.load(Ordering::Relaxed) > 800,
+        |procedure| {
+            OWN_NUMBER.set(calls.fetch_add(1, Ordering::Relaxed) + 1);
+            assert_eq!(procedure.call(at(COUNTER), &()), Ok(OWN_NUMBER.get()));
+        },
+    );
 }
 
 /// Its thread holds the procedures, and a file of its lane, for as long as it lives.

@@ -22,6 +22,8 @@ PROCEDURE(first, 1)
 PROCEDURE(second, 2)
 PROCEDURE(by_library, library_build())
 PROCEDURE(by_variable, own_build)
+static __thread hf_addr own_seat;
+PROCEDURE(by_thread_local, own_seat == ((const order *)input)->seat ? own_build : 0)
 
 /* As an interpreter makes one for a callback: `movabs $to, %rax; jmp *%rax`. */
 static hf_procedure trampoline_to(hf_procedure to) {
@@ -36,6 +38,7 @@ static hf_procedure trampoline_to(hf_procedure to) {
 static ticket take_ticket(hf_addr seat) {
   const order asked = {board->counter, seat};
   ticket got;
+  own_seat = seat;
   OK(hf_call(space, "next", board->counter, &asked, sizeof asked, &got));
   return got;
 }
@@ -47,7 +50,7 @@ static void begin_work(void) {
   hf_procedure procedure = own_build == 1 ? first : second;
   if (strcmp(kind, "trampoline") == 0) procedure = trampoline_to(procedure);
   if (strcmp(kind, "library") == 0 || strcmp(kind, "replaced") == 0) procedure = by_library;
-  if (strcmp(kind, "variable") == 0 || strcmp(kind, "declared") == 0 || strcmp(kind, "omitted") == 0) procedure = by_variable;
+  if (strcmp(kind, "declared") == 0) procedure = by_variable;
   if (strcmp(kind, "replaced") == 0) {
     hf_status library_procedure(hf_section *, const void *, size_t, void *, void *);
     static hf_status (*body)(hf_section *, const order *, ticket *, int) = next;
@@ -59,7 +62,7 @@ static void begin_work(void) {
   }
   OK(hf_attach(cluster_file, &space));
   const size_t state_len = strcmp(kind, "declared") == 0 ? sizeof own_build : 0;
-  if (strcmp(kind, "variable") == 0) OK(hf_define(space, "next", procedure, sizeof(ticket), NULL));
+  if (strcmp(kind, "variable") == 0) OK(hf_define(space, "next", by_thread_local, sizeof(ticket), NULL));
   else OK(hf_define_shared(space, "next", procedure, sizeof(ticket), NULL, &own_build, state_len));
 }
 
@@ -82,14 +85,16 @@ static void functions(void) { differ_in("function"); }
 static void trampolines(void) { differ_in("trampoline"); }
 static void libraries(void) { differ_in("library"); }
 static void replaced_libraries(void) { differ_in("replaced"); }
-static void variables(void) { differ_in("variable"); }
 static void declared_variables(void) { differ_in("declared"); }
 
-/* A worker fails its check, and so ends this, as soon as the two share an executor. */
-static void omitted_variables(void) {
-  differ_in("omitted");
-  for (const double began = seconds(); seconds() - began < LONGEST_WAIT_S;) await_progress();
+static void variables(void) {
+  CHECK(setenv("KIND", "variable", true) == 0);
+  for (int worker = 0; worker < 4; ++worker) {
+    CHECK(setenv("BUILD", worker % 2 ? "1" : "2", true) == 0);
+    start_worker();
+  }
+  await_calls_in_their_own_threads();
 }
 
 CROWD_MAIN(CASE(functions), CASE(trampolines), CASE(libraries), CASE(replaced_libraries), CASE(variables),
-           CASE(declared_variables), CASE(omitted_variables))
+           CASE(declared_variables))

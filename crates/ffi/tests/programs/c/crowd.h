@@ -165,6 +165,15 @@ static inline void await_progress_of_all_but(int paused) {
 }
 static inline void await_progress(void) { await_progress_of_all_but(-1); }
 
+/* For calls that must not go to an executor: until every thread has made some, and the line has long been busy. */
+static inline void await_calls_in_their_own_threads(void) {
+  for (int seat = 0; seat < board->worker_count * THREADS; ++seat) {
+    AWAIT(LOAD(board->acknowledged[seat]) >= 30 || has_ended(seat / THREADS));
+    CHECK(!has_ended(seat / THREADS));
+  }
+  CHECK(LOAD(board->executor) == 0);
+}
+
 static inline void start_crowd(int workers) {
   while (workers-- > 0) start_worker();
   await_progress();

@@ -313,7 +313,7 @@ impl Procedures for Runner {
                 break;
             }
             self.offers.push(offer.clone());
-            self.ids.push(offer.procedure.id_in(offer.surroundings).with_key(self.key));
+            self.ids.push(offer.id.with_key(self.key));
         }
         &self.ids
     }
@@ -328,7 +328,7 @@ impl Procedures for Runner {
         let pace = self.with_pace(place, |pace| *pace);
         let is_unfit =
             pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
-        let Offer { procedure, surroundings } = &self.offers[place];
+        let Offer { procedure, surroundings, .. } = &self.offers[place];
         let has_callers_conventions = |seen: &mut Sightings| seen.look() == Some(surroundings.conventions);
         // A change is counted late, so the count is taken before the first look and after the last.
         let changes_before = locale_changes();

@@ -32,18 +32,18 @@ pub struct RawProcedure {
     /// The address of its code. Only processes with the same code there, and the same builds of the executable and of all libraries,
     /// share it. If it lies in none of those, no other process does.
     pub code: usize,
-    /// Its calls run only in their own threads, as plain sections.
+    /// Its calls run only in their own threads, as sections, even if it is shared.
     pub stays_in_caller: bool,
     /// If set, a second definition with the same code and state is accepted, and changes nothing.
     pub state: Option<usize>,
 }
 
-/// Which processes may run a procedure's calls. The library cannot see which of a process's variables a body reads.
+/// Where a procedure's calls may run. The library cannot see which variables of a thread or a process a body reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sharing {
-    /// Its program has declared nothing.
-    OwnProcess,
-    /// Those that have declared the state with this digest.
+    /// Its program has not shared it, so each call stays in the thread that makes it.
+    OwnThread,
+    /// In the executors of processes that have declared the state with this digest.
     SameState(u128),
 }
 
@@ -56,7 +56,8 @@ impl Sharing {
 }
 
 pub(super) struct Defined {
-    pub id: ProcedureId,
+    /// None if its calls stay in their callers.
+    pub id: Option<ProcedureId>,
     pub raw: RawProcedure,
     sharing: Sharing,
     /// Another library may come to lie at the address of its code.
@@ -116,11 +117,6 @@ pub(crate) fn in_place_of_unknown() -> Error {
 }
 
 impl Defined {
-    /// The id that the cluster knows. To it, one body in other surroundings is another procedure.
-    pub fn id_in(&self, surroundings: Surroundings) -> ProcedureId {
-        ProcedureId(self.id.0 ^ surroundings.digest())
-    }
-
     /// A call moves only between threads of which this holds, so it computes as its caller would.
     pub fn has_this_threads_float_mode(&self) -> bool {
         self.float_mode == FloatMode::of_this_thread()
@@ -155,7 +151,7 @@ pub(super) struct Definitions {
     by_name: FxHashMap<Box<[u8]>, Arc<Defined>>,
     /// Those in which this process has defined a procedure, or sent a call.
     surroundings: Vec<Surroundings>,
-    /// Every procedure in each of those. It only grows.
+    /// Every shared procedure in each of those. It only grows.
     pub offers: Vec<Offer>,
 }
 
@@ -164,6 +160,13 @@ pub(super) struct Definitions {
 pub(super) struct Offer {
     pub procedure: Arc<Defined>,
     pub surroundings: Surroundings,
+    pub id: ProcedureId,
+}
+
+impl Offer {
+    fn of(procedure: &Arc<Defined>, surroundings: Surroundings) -> Option<Offer> {
+        Some(Offer { id: surroundings.id_of(procedure.id?), procedure: procedure.clone(), surroundings })
+    }
 }
 
 impl Registry {
@@ -178,8 +181,8 @@ impl Registry {
         let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
         if !definitions.surroundings.contains(&surroundings) {
             definitions.surroundings.push(surroundings);
-            let procedures = definitions.by_name.values().cloned();
-            definitions.offers.extend(procedures.map(|procedure| Offer { procedure, surroundings }));
+            let procedures = definitions.by_name.values();
+            definitions.offers.extend(procedures.filter_map(|procedure| Offer::of(procedure, surroundings)));
         }
     }
 
@@ -189,14 +192,19 @@ impl Registry {
         }
         check_len("output", raw.output_len)?;
         let float_mode = FloatMode::of_this_thread();
-        let id = ProcedureId(shared_id(name, &raw, sharing, float_mode).map_or_else(unique_id, Ok)?);
+        let id = match sharing {
+            Sharing::SameState(state) if !raw.stays_in_caller => {
+                self.offer_in(Surroundings::usual());
+                Some(ProcedureId(shared_id(name, &raw, state, float_mode).map_or_else(unique_id, Ok)?))
+            }
+            _ => None,
+        };
         let defined = Arc::new(Defined { id, build: identify_alone(raw.code), raw, sharing, float_mode });
-        self.offer_in(Surroundings::usual());
         let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
             definitions.by_name.insert(name.into(), defined.clone());
-            let offer = |&surroundings| Offer { procedure: defined.clone(), surroundings };
-            definitions.offers.extend(definitions.surroundings.iter().map(offer));
+            let offer = |&surroundings| Offer::of(&defined, surroundings);
+            definitions.offers.extend(definitions.surroundings.iter().filter_map(offer));
             return Ok(defined);
         };
         let essence = |it: &Defined| {
@@ -218,15 +226,14 @@ impl Registry {
 }
 
 /// The same in all processes that would compute the same, if that can be told.
-fn shared_id(name: &[u8], raw: &RawProcedure, sharing: Sharing, float_mode: FloatMode) -> Option<u128> {
-    let Sharing::SameState(state) = sharing else { return None };
+fn shared_id(name: &[u8], raw: &RawProcedure, state: u128, float_mode: FloatMode) -> Option<u128> {
     let mut hash = Xxh3::new();
     (identify(raw.code)?, raw.output_len, float_mode.0, surroundings::of_machine(), state, name)
         .hash(&mut hash);
     Some(hash.digest128())
 }
 
-/// For a procedure that cannot be shown to be any other process's.
+/// For a shared procedure that cannot be shown to be any other process's.
 fn unique_id() -> Result<u128> {
     let mut id = [0; 16];
     let drawn = OsRng.try_fill_bytes(&mut id);

@@ -8,6 +8,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 
+use holdfast_wire::message::ProcedureId;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::cpp_locale;
@@ -54,8 +55,9 @@ impl Surroundings {
         can_match.then(|| Surroundings::with_stack(stack_bytes.max(limit)))
     }
 
-    pub fn digest(self) -> u128 {
-        xxh3_128_with_seed(&self.stack_bytes.to_le_bytes(), self.conventions.0)
+    /// The id that the cluster knows. To it, one body in other surroundings is another procedure.
+    pub fn id_of(self, procedure: ProcedureId) -> ProcedureId {
+        ProcedureId(procedure.0 ^ xxh3_128_with_seed(&self.stack_bytes.to_le_bytes(), self.conventions.0))
     }
 
     fn with_stack(bytes: usize) -> Surroundings {

@@ -1,12 +1,10 @@
-// Calls with two keys, through the C interface, a lambda and plain pointers. All take tickets from one line, which may cost only time.
+// Calls with two keys, through the C interface and plain pointers. All take tickets from one line, which may cost only time.
 #include <holdfast/plain.hpp>
 
 #include "../../c/crowd.h"
 #include "../check.hpp"
 
-using Word = holdfast::Ptr<std::int64_t>;
-
-enum Interface { IN_C, AS_LAMBDA, WITH_PLAIN_POINTERS, INTERFACES };
+enum Interface { IN_C, WITH_PLAIN_POINTERS, INTERFACES };
 constexpr int KEYS = 2;
 
 static std::optional<holdfast::Space> attached;
@@ -37,7 +35,7 @@ static hf_status take(hf_section *section, const void *input, size_t, void *outp
 }
 
 static void begin_work() {
-  space = attached.emplace(cluster_file, holdfast::depends_on()).handle();
+  space = attached.emplace(cluster_file).handle();
   holdfast::plain::use(*attached);
   holdfast::check(hf_define_shared(space, "take", take, sizeof(ticket), nullptr, nullptr, 0));
 }
@@ -46,16 +44,7 @@ static void end_work() { attached.reset(); }
 
 static ticket take_ticket(hf_addr seat) {
   const std::int64_t nth = (seat - board->seats) / 64;
-  const Order order{board->counter, seat, nth % KEYS, nth % INTERFACES};
-  if (order.interface == AS_LAMBDA) {
-    return attached->call_keyed(order.key, Word(order.counter), [order](holdfast::Section &) {
-      const Word counter(order.counter), seat(order.seat);
-      const ticket next{*counter, *seat, note_run(order.key, order.interface)};
-      *counter = next.number + 1;
-      *seat = next.earlier_calls + 1;
-      return next;
-    });
-  }
+  const Order order{board->counter, seat, nth % KEYS, nth / KEYS % INTERFACES};
   if (order.interface == WITH_PLAIN_POINTERS) {
     auto *const counter = reinterpret_cast<std::int64_t *>(order.counter);
     return holdfast::plain::call_keyed(order.key, counter, [counter, order] {

@@ -1,23 +1,21 @@
 // Each -DCASE but 0 must stop the build.
 #include <array>
-#include <holdfast.hpp>
+#include <holdfast/plain.hpp>
 
-using holdfast::Section;
+namespace plain = holdfast::plain;
 
-void misuse(const holdfast::Space &space, hf_addr about, [[maybe_unused]] int number, [[maybe_unused]] std::string text) {
+void misuse(const void *about, [[maybe_unused]] int number, [[maybe_unused]] std::string text) {
 #if CASE == 0
-  space.call(about, [=](Section &) { return number; });
+  plain::call(about, [=] { return number; });
 #elif CASE == 1
-  space.call(about, [&](Section &) { return number; });
+  plain::call(about, [&] { return number; });
 #elif CASE == 2
-  space.call(about, [=](Section &) { return text.size(); });
+  plain::call(about, [=] { return text.size(); });
 #elif CASE == 3
-  space.call(about, [](Section &) { return std::string(); });
+  plain::call(about, [] { return std::string(); });
 #elif CASE == 4
-  space.call(about, [=](Section &) mutable { return ++number; });
+  plain::call(about, [=]() mutable { return ++number; });
 #elif CASE == 5
-  space.call(about, [](Section &) { return std::array<char, 70000>(); });
-#elif CASE == 6
-  holdfast::depends_on(&number);
+  plain::call(about, [] { return std::array<char, 70000>(); });
 #endif
 }

@@ -4,11 +4,8 @@
 #define NUMBER 2
 #endif
 
-using holdfast::Section;
-using Word = holdfast::Ptr<std::int64_t>;
-
-static Answer answer(const holdfast::Space &space, hf_addr busy) {
-  return space.call(busy, [=](Section &section) { return section.load(Word(busy)), Answer{NUMBER, getpid()}; });
+static Answer answer(const std::int64_t *busy) {
+  return holdfast::plain::call(busy, [=] { return Answer{*busy < 0 ? 0 : NUMBER, pure_pid()}; });
 }
 
-Answer twins_answer(const holdfast::Space &space, hf_addr busy) { return answer(space, busy); }
+Answer twins_answer(const std::int64_t *busy) { return answer(busy); }

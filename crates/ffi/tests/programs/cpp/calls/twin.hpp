@@ -1,9 +1,11 @@
 #pragma once
-#include <holdfast.hpp>
+#include <holdfast/plain.hpp>
 
 struct Answer {
   int number;
   pid_t pid;
 };
 
-extern "C" Answer twins_answer(const holdfast::Space &space, hf_addr busy);
+HOLDFAST_PURE static pid_t pure_pid() { return getpid(); }
+
+extern "C" Answer twins_answer(const std::int64_t *busy);

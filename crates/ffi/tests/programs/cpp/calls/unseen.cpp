@@ -109,6 +109,17 @@ static void a_clock() {
   repeat([] { CHECK(!call([] { return std::chrono::steady_clock::now().time_since_epoch().count() > 0 && pure_here().is_executor; })); });
 }
 
+// Another thread of the executor's program may have set its zone for a moment.
+static void a_time_zone() {
+  start_crowd(3);
+  const auto converts_in_executor = [] {
+    const std::time_t midnight = 0;
+    std::tm parts;
+    return localtime_r(&midnight, &parts) && pure_here().is_executor;
+  };
+  repeat([&] { CHECK(!call(converts_in_executor)); });
+}
+
 HOLDFAST_PURE static long number_thread() {
   CHECK(!here().is_executor);
   return 7;
@@ -120,4 +131,4 @@ static void a_thread_locals_initialiser() {
   repeat([] { CHECK(call([] { return thread_number; }) == 7); });
 }
 
-CROWD_MAIN(CASE(a_thread_locals_initialiser), CASE(a_clock), CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))
+CROWD_MAIN(CASE(a_thread_locals_initialiser), CASE(a_clock), CASE(a_time_zone), CASE(constants_of_another_file), CASE(copies_into_the_space), CASE(names_of_roots), CASE(a_library_function_through_a_pointer))

@@ -52,11 +52,20 @@ void sections_hand_over_local_data() {
 void calls_read_a_global() {
   const Ptr<long> counter(fresh(8));
   const Space space(cluster_file);
+  const hf_procedure add_step = [](hf_section *section, const void *input, std::size_t, void *, void *) {
+    const hf_addr counter = *static_cast<const hf_addr *>(input);
+    long count = 0;
+    hf_read(section, counter, &count, sizeof count);
+    count += step;
+    return hf_write(section, counter, &count, sizeof count);
+  };
+  // No other process defines it.
+  OK(hf_define_shared(space.handle(), "add_step", add_step, 0, nullptr, nullptr, 0));
   long sum = 0;
   hf_statistics stats{};
   for (step = 1; step < 3 || stats.calls_sent < 200; ++step) {
     side_by_side(8, [&](int) {
-      for (int nth = 0; nth < 20; ++nth) space.call(counter, [=](Section &) { return *counter += step; });
+      for (int nth = 0; nth < 20; ++nth) OK(hf_call(space.handle(), "add_step", counter.addr(), &counter, sizeof counter, nullptr));
     });
     sum += 160 * step;
     OK(hf_stats(space.handle(), &stats, sizeof stats));

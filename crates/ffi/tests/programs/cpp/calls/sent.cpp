@@ -1,7 +1,8 @@
-// Space::call, among separate processes. It is built with twin.cpp, and that twice more as a library.
+// What plain::call sends to another process, and what it keeps. It is built with twin.cpp, and that twice more as a library.
 #include <dlfcn.h>
 
 #include <array>
+#include <holdfast/plain.hpp>
 #include <string_view>
 #include <thread>
 
@@ -9,15 +10,14 @@
 #include "../check.hpp"
 #include "twin.hpp"
 
-using holdfast::Ptr;
-using holdfast::Section;
-using Word = Ptr<std::int64_t>;
+namespace plain = holdfast::plain;
 
 static std::optional<holdfast::Space> attached;
 
 static void unload_a_library();
 static void begin_work() {
-  space = attached.emplace(cluster_file, holdfast::depends_on()).handle();
+  space = attached.emplace(cluster_file).handle();
+  plain::use(*attached);
   unload_a_library();
 }
 static void do_errand(int) {}
@@ -42,26 +42,29 @@ static void end_work() {
   if (LOAD(way_out()) == EXIT_IN_A_THREAD) std::thread([] { std::exit(0); }).join();
 }
 
-static ticket next(Word counter, Word seat) {
-  ticket got{*counter, *seat, here()};
-  got.where.build = build_in_table;
-  *counter = got.number + 1;
-  *seat = got.earlier_calls + 1;
-  return got;
+static std::int64_t *word_at(hf_addr addr) { return reinterpret_cast<std::int64_t *>(addr); }
+// The pass does not watch these, so nothing but the search for pointers keeps a call from an executor.
+HOLDFAST_PURE static place pure_here() {
+  place where = here();
+  where.build = build_in_table;
+  return where;
 }
+HOLDFAST_PURE static void note_run() {
+  if (here().is_executor) BUMP(board->marks[0]);
+}
+HOLDFAST_PURE static int *own_errno() { return &errno; }
 
 static ticket take_ticket(hf_addr seat) {
-  const Word counter(board->counter);
-  return attached->call(counter, [=](Section &) { return next(counter, Word(seat)); });
+  std::int64_t *const counter = word_at(board->counter);
+  return plain::call(counter, [counter, seat] { return ticket{(*counter)++, (*word_at(seat))++, pure_here()}; });
 }
 
 // Calls `body` at the busy line. No worker ever makes such a call.
 template <class Body>
 static auto call(const Body &body) {
-  return attached->call(board->counter, [body](Section &section) {
-    section.load(Word(board->counter));
-    if (here().is_executor) BUMP(board->marks[0]);
-    return body(section);
+  return plain::call(word_at(board->counter), [counter = board->counter, body] {
+    if (*word_at(counter) >= 0) note_run();
+    return body();
   });
 }
 
@@ -72,30 +75,10 @@ static void repeat(Work work) {
   AWAIT((work(), LOAD(board->marks[0]) >= enough));
 }
 
-struct FlatTyre {
-  std::string where;
-};
-
-static void exceptions_reach_the_caller_as_they_are() {
-  const Word counter(board->counter), seat(seat_at(OWN_SEAT));
-  repeat([&] {
-    try {
-      call([=](Section &) { next(counter, seat), throw FlatTyre{std::string(100, 'x')}; });
-      CHECK(false);
-    } catch (const FlatTyre &tyre) {
-      CHECK(tyre.where == std::string(100, 'x'));
-    }
-  });
-  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &section) { next(counter, seat), section.load(Word(8)); })); });
-  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &section) { next(counter, seat), section.commit(); })); });
-  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &) { take_ticket(seat.addr()); })); });
-  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &) { attached->run([](Section &) {}); })); });
-}
-
 struct Reporter {
   pid_t pid = getpid();
   pid_t report() const {
-    return call([this](Section &) { return pid; });
+    return call([this] { return pid; });
   }
 };
 
@@ -109,22 +92,22 @@ static void pointers_into_the_process_stay_in_it() {
   const Packed packed{'a', "a literal"};
   for (int round = 0; round < 10; ++round) {
     pid_t on_the_stack = 0;
-    CHECK(call([from = on_the_heap.get(), to = &on_the_stack](Section &) { return *to = *from; }) == getpid());
+    CHECK(call([from = on_the_heap.get(), to = &on_the_stack] { return *to = *from; }) == getpid());
     CHECK(on_the_stack == getpid());
     CHECK(Reporter().report() == getpid());
-    CHECK(call([=](Section &) { return std::strlen(packed.text) + here().pid; }) == 9u + getpid());
+    CHECK(call([=] { return std::strlen(packed.text) + pure_here().pid; }) == 9u + getpid());
   }
-  repeat([] { CHECK(call([](Section &) { return &own_pid; }) == &own_pid); });
-  repeat([] { CHECK(call([](Section &) { return std::optional(&own_pid); }) == &own_pid); });
+  repeat([] { CHECK(call([] { return &own_pid; }) == &own_pid); });
+  repeat([] { CHECK(call([] { return std::optional(&own_pid); }) == &own_pid); });
 }
 
 static void so_do_pointers_in_arrays() {
   for (int round = 0; round < 10; ++round) {
     const std::string text = std::to_string(getpid());
     const std::array<std::string_view, 2> views{"", text};
-    CHECK(call([views](Section &) { return views[0].size() + here().pid; }) == 0u + getpid());
+    CHECK(call([views] { return views[0].size() + pure_here().pid; }) == 0u + getpid());
   }
-  repeat([] { CHECK(call([](Section &) { return std::array{&errno}; })[0] == &errno); });
+  repeat([] { CHECK(call([] { return std::array{own_errno()}; })[0] == &errno); });
 }
 
 struct __attribute__((packed)) PackedArray {
@@ -136,10 +119,10 @@ static void so_do_misaligned_pointers_near(std::uintptr_t address) {
   void *const low = mmap(reinterpret_cast<void *>(address), 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   for (const pid_t *pid : {&own_pid, new (low) pid_t(own_pid)}) {
     const PackedArray packed{'a', {pid}};
-    for (int round = 0; round < 10; ++round) CHECK(call([packed](Section &) { return *packed.pids[0]; }) == own_pid);
+    for (int round = 0; round < 10; ++round) CHECK(call([packed] { return *packed.pids[0]; }) == own_pid);
   }
   CHECK(munmap(low, 4096) == 0);
-  repeat([] { CHECK(call([](Section &) { return PackedArray{'a', {&own_pid}}; }).pids[0] == &own_pid); });
+  repeat([] { CHECK(call([] { return PackedArray{'a', {&own_pid}}; }).pids[0] == &own_pid); });
 }
 
 static void so_does_a_pointer_just_past_its_mapping() {
@@ -147,7 +130,7 @@ static void so_does_a_pointer_just_past_its_mapping() {
   void *const far_from_all = reinterpret_cast<void *>(HF_SPACE_BASE / 2);
   char *const start = static_cast<char *>(mmap(far_from_all, page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   const char *const end = start + page;
-  for (int round = 0; round < 10; ++round) CHECK(call([end](Section &) { return end[-1] + here().pid; }) == own_pid);
+  for (int round = 0; round < 10; ++round) CHECK(call([end] { return end[-1] + pure_here().pid; }) == own_pid);
   CHECK(munmap(start, page) == 0);
 }
 
@@ -204,7 +187,7 @@ static void only_numbers_are_spared_the_search() {
   CHECK(is_found_in_an_array(PackedArray{'a', {&local}}) && is_found_in_an_array(proofs::Derived<pid_t *>{{0, {&local}}, 0}));
   CHECK(is_found_in_an_array(std::optional(&local)) && is_found_in_an_array(Ending<pid_t *[9][99]>{0, {{{&local}}}}));
 #ifdef __OPTIMIZE__
-  const Word word(board->counter);
+  const holdfast::Ptr<std::int64_t> word(board->counter);
   const auto number = reinterpret_cast<std::int64_t>(&local);
   CHECK(!holdfast::detail::may_point_into_process([word, number, local] { return word.addr() + number + local; }));
 #endif
@@ -220,9 +203,8 @@ static void plain_values_travel() {
   std::array<std::int64_t, 4000> numbers{};
   numbers.back() = 3;
   // It is static and never copied, so its padding holds only what is put there.
-  static auto body = [wide = Wide(7), maybe = std::optional(5), many = numbers](Section &section) {
-    section.load(Word(board->counter));
-    return std::pair(Wide(wide.number + *maybe + many.back()), here());
+  static auto body = [wide = Wide(7), maybe = std::optional(5), many = numbers, counter = board->counter] {
+    return std::pair(Wide(wide.number + *maybe + many.back() + (*word_at(counter) < 0)), pure_here());
   };
 #if __has_builtin(__builtin_clear_padding)
   // An old pointer in the padding of `wide` must not keep it here. Other compilers cannot tell that from a field.
@@ -230,22 +212,22 @@ static void plain_values_travel() {
   std::memcpy(reinterpret_cast<char *>(&body) + 8, &old_pointer, sizeof old_pointer);
 #endif
   const auto travels = [&] {
-    const auto [sum, where] = attached->call(board->counter, body);
+    const auto [sum, where] = plain::call(word_at(board->counter), body);
     CHECK(sum.number == 15);
     return where.pid != own_pid;
   };
   AWAIT(travels() == is_busy);
-  AWAIT((call([](Section &) { return std::optional(here()); })->pid != own_pid) == is_busy);
-  CHECK(!call([](Section &) { return std::optional<Word>(); }));
-  const Word made = call([](Section &section) { return section.make<std::int64_t>(42); });
-  CHECK(peek(made.addr()) == 42);
-  call([=](Section &section) { section.free(made); });
-  THROWS(holdfast::Invalid, call([=](Section &section) { section.free(made); }));
+  AWAIT((call([] { return std::optional(pure_here()); })->pid != own_pid) == is_busy);
+  CHECK(!call([] { return std::optional<std::int64_t *>(); }));
+  std::int64_t *const made = call([] { return new (plain::shared) std::int64_t(42); });
+  CHECK(peek(reinterpret_cast<hf_addr>(made)) == 42);
+  call([=] { plain::deallocate(made); });
+  THROWS(holdfast::Invalid, call([=] { plain::deallocate(made); }));
 }
 
 // twin.cpp has a function of the same name, with a lambda that the compiler names the same.
-static Answer answer(const holdfast::Space &space, hf_addr busy) {
-  return space.call(busy, [=](Section &section) { return section.load(Word(busy)), Answer{1, getpid()}; });
+static Answer answer(const std::int64_t *busy) {
+  return plain::call(busy, [=] { return Answer{*busy < 0 ? 0 : 1, pure_pid()}; });
 }
 
 static void each_lambda_is_a_procedure_of_its_own() {
@@ -253,17 +235,17 @@ static void each_lambda_is_a_procedure_of_its_own() {
     CHECK(got.number == number);
     return board->worker_count == 0 || got.pid != own_pid;
   };
-  AWAIT(check_answer(answer(*attached, board->counter), 1));
-  AWAIT(check_answer(twins_answer(*attached, board->counter), 2));
+  AWAIT(check_answer(answer(word_at(board->counter)), 1));
+  AWAIT(check_answer(twins_answer(word_at(board->counter)), 2));
 
   // Only this process loads it, and only after it has attached.
   void *const library = dlopen("./libtwin.so", RTLD_NOW);
   CHECK(library);
   const auto late_answer = reinterpret_cast<decltype(&twins_answer)>(dlsym(library, "twins_answer"));
-  const Answer got = late_answer(*attached, board->counter);
+  const Answer got = late_answer(word_at(board->counter));
   CHECK(got.number == 3 && got.pid == own_pid);
   dlclose(library);
-  const holdfast::Space another(cluster_file, holdfast::depends_on());
+  const holdfast::Space another(cluster_file);
 }
 
 // Their lambdas lie at the same offset, too.
@@ -273,7 +255,7 @@ static void libraries_of_one_name_keep_their_own_lambdas() {
     void *const library = dlopen(path, RTLD_NOW);
     CHECK(library);
     const auto its_answer = reinterpret_cast<decltype(&twins_answer)>(dlsym(library, "twins_answer"));
-    CHECK(its_answer(*attached, board->counter).number == number++);
+    CHECK(its_answer(word_at(board->counter)).number == number++);
   }
 }
 
@@ -311,7 +293,6 @@ static void lambdas_in_the_caller_and_in_an_executor() {
   for (const int workers : {0, 3}) {
     start_crowd(workers);
     plain_values_travel();
-    exceptions_reach_the_caller_as_they_are();
     pointers_into_the_process_stay_in_it();
     so_do_pointers_in_arrays();
     so_do_misaligned_pointers_near(1 << 22);
