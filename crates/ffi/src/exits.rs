@@ -64,10 +64,26 @@ extern "C" fn prepare() {
     }
 }
 
-/// This library's own scope may differ, as under `RTLD_DEEPBIND`.
+/// Where the program's calls of `exit` go, or those of its kin if that cannot be seen. This library's own scope may differ, as under
+/// `RTLD_DEEPBIND`.
 fn find_programs_exit() -> *mut c_void {
     // SAFETY: null names the executable, which is never unloaded, and the name is a C string.
-    unsafe { libc::dlsym(libc::dlopen(null(), libc::RTLD_LAZY), c"exit".as_ptr()) }
+    let find =
+        |real: &Real| unsafe { libc::dlsym(libc::dlopen(null(), libc::RTLD_LAZY), real.name.as_ptr()) };
+    [&EXIT, &QUICK_EXIT, &ON_EXIT].into_iter().map(find).find(|&found| !is_stub(found)).unwrap_or(null_mut())
+}
+
+/// An executable that is not position-independent has one for each function whose address it takes, as the pass for plain pointers does.
+fn is_stub(function: *mut c_void) -> bool {
+    const RTLD_DL_SYMENT: c_int = 1;
+    const SHN_UNDEF: u16 = 0;
+    let mut info = MaybeUninit::<libc::Dl_info>::zeroed();
+    let mut symbol: *const libc::Elf64_Sym = null();
+    // SAFETY: it only compares the address, and with this flag leaves `symbol` null or at an entry of a module that is loaded.
+    unsafe {
+        libc::dladdr1(function, info.as_mut_ptr(), (&raw mut symbol).cast(), RTLD_DL_SYMENT);
+        symbol.as_ref().is_some_and(|symbol| symbol.st_shndx == SHN_UNDEF)
+    }
 }
 
 /// The start of the executable or library that holds `address`, or null.

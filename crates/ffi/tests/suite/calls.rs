@@ -282,7 +282,7 @@ fn lambdas_with_gcc_and_clang() {
             fs::rename(compile(&cluster, &compiler, &twin, "holdfast-plain"), cluster.folder().join(path))
                 .unwrap();
         }
-        let compiler = format!("{compiler} '{}'", twin.display());
+        let compiler = format!("{compiler} -rdynamic '{}'", twin.display());
         let binary = compile(&cluster, &compiler, &program("cpp/calls/sent.cpp"), "holdfast-plain");
         run(&cluster, &binary, &["libraries_of_one_name_keep_their_own_lambdas"]);
         run(&cluster, &binary, &["lambdas_in_the_caller_and_in_an_executor"]);
