@@ -1,5 +1,5 @@
-//! A read that needs most of a core's second within its timeout. Cargo runs one test program at a time, so here it does not have to
-//! share the cores with the suite's compilers and clusters.
+//! A read that needs most of a core's second within its timeout. As a program of its own it does not have to share the cores
+//! with the suite's compilers and clusters, under `cargo test` or `scripts/test`.
 
 #[expect(dead_code, reason = "the suite uses the rest")]
 #[path = "suite/tools.rs"]

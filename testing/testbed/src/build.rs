@@ -1,4 +1,5 @@
-//! Builds what a test needs beyond its own crate, so that it never runs a stale binary.
+//! Builds what a test needs beyond its own crate, so that it never runs a stale binary. Under `scripts/test` it is all
+//! built already.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,11 @@ pub fn binary() -> &'static Path {
     })
 }
 
+/// Whether `scripts/test` has built the workspace, its `next-level` variant and the installation for C and C++.
+pub fn is_prebuilt() -> bool {
+    env::var_os("HOLDFAST_BUILT").is_some()
+}
+
 /// Runs `cargo build` in the running test's profile, and returns the folder that holds the results.
 pub fn build(args: &[&str]) -> PathBuf {
     build_apart("", args)
@@ -24,6 +30,11 @@ pub fn build_apart(place: &str, args: &[&str]) -> PathBuf {
     let test = env::current_exe().unwrap();
     let folder = test.ancestors().nth(2).expect("a test runs from target/PROFILE/deps");
     let target = folder.parent().unwrap();
+    let results = target.join(place).join(folder.file_name().unwrap());
+    if is_prebuilt() {
+        assert!(results.exists(), "add the build of {} to scripts/test", results.display());
+        return results;
+    }
     let profile = folder.file_name().and_then(|name| name.to_str()).filter(|&name| name != "debug");
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR")).args(["build", "--quiet"]).args(args);
@@ -40,5 +51,5 @@ pub fn build_apart(place: &str, args: &[&str]) -> PathBuf {
     }
     let output = cargo.output().expect("cargo runs");
     assert!(output.status.success(), "cargo build failed:\n{}", String::from_utf8_lossy(&output.stderr));
-    target.join(place).join(folder.file_name().unwrap())
+    results
 }

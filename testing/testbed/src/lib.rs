@@ -19,7 +19,7 @@ use holdfast_transport::ClusterFile;
 use holdfast_wire::{HomeId, Layout, NodeId};
 use tempfile::TempDir;
 
-pub use build::{binary, build, build_apart};
+pub use build::{binary, build, build_apart, is_prebuilt};
 pub use holdfast_known::skip;
 
 /// Generous, since it only bounds a test that is failing.

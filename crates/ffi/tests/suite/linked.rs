@@ -16,8 +16,12 @@ fn programs() -> &'static Path {
     static PROGRAMS: OnceLock<PathBuf> = OnceLock::new();
     PROGRAMS.get_or_init(|| {
         let folder = prefix().join("linked");
-        let mut make = Command::new("make");
-        make.args(["-j4", "-C"]).arg(in_repository("bench/linked")).env_remove("MAKEFLAGS");
+        // Each test may be a process of its own. The first builds them.
+        let mut make = Command::new("flock");
+        make.arg(prefix())
+            .args(["make", "-j4", "-C"])
+            .arg(in_repository("bench/linked"))
+            .env_remove("MAKEFLAGS");
         make.env("PKG_CONFIG_PATH", prefix().join("lib/pkgconfig"))
             .env("CXXFLAGS", "-O1 -Wall -Wextra -Werror");
         succeed(make.env("OUT", &folder));

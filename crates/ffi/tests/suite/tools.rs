@@ -1,10 +1,10 @@
 //! Installing Holdfast, compiling against it, and talking to a running program.
 
-use std::fs;
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::OnceLock;
+use std::{env, fs};
 
 use holdfast_testbed::Cluster;
 
@@ -34,6 +34,10 @@ pub fn prefix() -> &'static Path {
     PREFIX.get_or_init(|| {
         let built = holdfast_testbed::build(&["--package", "holdfast-cli", "--package", "holdfast-ffi"]);
         let prefix = built.join("installed");
+        if holdfast_testbed::is_prebuilt() {
+            return prefix;
+        }
+        assert!(env::var_os("NEXTEST").is_none(), "each test would install anew; run scripts/test instead");
         let _ = fs::remove_dir_all(&prefix);
         let mut make = Command::new("make");
         make.args(["-j4", "install-library", "install-gcc", "install-clang", "-C"])
