@@ -228,10 +228,16 @@ fn unpack(packet: &[u8], mut handle: impl FnMut(Message)) {
     }
 }
 
+/// With `HOLDFAST_SIM_RESEED=n`, every world runs under another seed than its test names. That finds staged tests which need luck.
+fn reseeded(seed: u64) -> u64 {
+    let Ok(number) = std::env::var("HOLDFAST_SIM_RESEED") else { return seed };
+    seed ^ number.parse::<u64>().expect("HOLDFAST_SIM_RESEED must be a whole number") << 40
+}
+
 impl World {
     /// Starts every node on an empty disk.
     pub fn new(setup: Setup, seed: u64) -> World {
-        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut rng = SmallRng::seed_from_u64(reseeded(seed));
         let mut world = World {
             machines: setup.layout.nodes.iter().map(|_| Machine::new(&setup, &mut rng)).collect(),
             network: Network::new(setup.latency, setup.jitter),

@@ -194,6 +194,10 @@ impl<M: StateMachine> Replica<M> {
             divergence: self.divergence(),
         };
         self.repair.describe(&self.durability, self.has_gone_on(), &mut status);
+        if self.halt.is_some() && self.repair.is_mended() {
+            // It has nothing left to do, since it saves its state only when it is forced on.
+            status.repair = None;
+        }
         self.machine.describe(&mut status);
         status
     }

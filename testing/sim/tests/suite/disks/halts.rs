@@ -2,6 +2,7 @@
 
 use holdfast_sim::world::raft_kind;
 use holdfast_wire::disk::{Entry, Record};
+use holdfast_wire::message::RepairMessage;
 
 use super::differences::*;
 use super::*;
@@ -501,6 +502,31 @@ fn a_halt_does_not_end_because_the_checkpoints_are_damaged() {
 #[test]
 fn a_repair_does_not_end_a_halt_by_spreading_the_wrong_entry() {
     assert_halt_outlasts_a_bad("log");
+}
+
+/// Node 1 has the only intact copy of an entry, which a checkpoint of its repaired state would drop from its log.
+#[test]
+fn a_halted_replica_that_is_repaired_first_still_lends_its_entries() {
+    let mut scene = damage_a_halted_pair("log");
+    scene.assert_halted();
+    scene.world.dismiss_oracle();
+    scene.world.peers().into_iter().for_each(|peer| scene.world.kill(peer, Death::Killed));
+    scene.world.begin_salvage();
+    scene.world.intercept(|envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
+        envelope.to == Peer::Node(1) && matches!(message.body, ReplicaBody::Repair(RepairMessage::Ask { .. }))
+    });
+    start_all(&mut scene.world, [0, 1]);
+    scene.world.run_for(10 * SECOND);
+    let missing = |scene: &Scene| [0, 1].map(|node| scene.replica(node).repair.map(|it| it.missing_entries));
+    assert!(matches!(missing(&scene), [Some(1..), None]));
+
+    scene.world.stop_intercepting();
+    scene.world.run_for(3 * SECOND);
+    assert_eq!(missing(&scene), [None, None]);
+    scene.salvage_with_holes_filled_by(0, &[1]);
+    scene.assert_right(scene.commits.len() - 1);
+    scene.assert_has_every_page();
 }
 
 #[test]

@@ -27,7 +27,11 @@ impl<M: StateMachine> Replica<M> {
             let has_gone_on = self.has_gone_on();
             let draft =
                 self.repair.settle_for_force(&self.core, &mut self.machine, generation, has_gone_on, cx);
-            return self.start_over_if_any(draft, cx);
+            self.start_over_if_any(draft, cx);
+            if self.halt.is_some() {
+                self.save_repaired_state(cx);
+            }
+            return;
         }
         self.go_on_alone(generation, command, cx);
     }

@@ -85,7 +85,14 @@ impl<M: StateMachine> Replica<M> {
             let remains = self.repair.settle_for_remains(&self.core, &mut self.machine, has_gone_on, cx);
             self.start_over_if_any(remains, cx);
         }
-        if tick && self.repair.is_worth_saving(&self.core) && !cx.is_disk_low_for(self.core.group, true) {
+        // A new base drops the entries before it. A halted peer that lacks one of them would take no state instead.
+        if tick && self.halt.is_none() {
+            self.save_repaired_state(cx);
+        }
+    }
+
+    pub(in crate::replica) fn save_repaired_state(&mut self, cx: &mut Host<M::Shared>) {
+        if self.repair.is_worth_saving(&self.core) && !cx.is_disk_low_for(self.core.group, true) {
             self.checkpointer.begin(self.core.group, &mut self.machine, true, cx);
         }
     }
