@@ -180,14 +180,20 @@ void time_by_ptr(const Space &space, const Space &checker, const Roads &roads, d
   std::vector<Ptr<Town<Ptr>>> towns(roads.town_count);
   const auto build = [&](Section &section) {
     for (Word number = 0; number < roads.town_count; ++number) towns[number] = section.make(Town<Ptr>{number, nullptr});
-    for (const auto &[from, to, miles] : roads.arcs) towns[from]->roads = section.make(Road{towns[to], towns[from]->roads, miles});
+    for (const auto &[from, to, miles] : roads.arcs) {
+      const Ptr<Ptr<Road>> first = towns[from].field(&Town<Ptr>::roads);
+      section.store(first, section.make(Road{towns[to], section.load(first), miles}));
+    }
   };
   const double load = seconds_of([&] { space.load(build); });
   const auto check_and_free = [&](Section &section) {
     Word sum = 0;
     for (const Ptr<Town<Ptr>> town : towns) {
-      for (Ptr<Road> road = town->roads; road; section.free(std::exchange(road, Road(*road).next))) {
-        sum += mix(mix(town->number, road->to->number), road->miles);
+      const Town<Ptr> from = section.load(town);
+      for (Ptr<Road> next = from.roads; next;) {
+        const Road road = section.load(next);
+        sum += mix(mix(from.number, section.load(road.to).number), road.miles);
+        section.free(std::exchange(next, road.next));
       }
     }
     for (const Ptr<Town<Ptr>> town : towns) section.free(town);
@@ -212,7 +218,7 @@ void time_reads(const Space &space) {
   const auto time = [&](const char *name, holdfast::Access access, Word count) {
     Word sum = 0;
     const double seconds = seconds_of([&] {
-      for (Word nth = 0; nth < count; ++nth) sum += space.run([&](Section &) -> Word { return *one; }, access);
+      for (Word nth = 0; nth < count; ++nth) sum += space.run([&](Section &section) { return section.load(one); }, access);
     });
     require(sum == count);
     std::printf("%s,%.2f\n", name, seconds * 1e6 / count);

@@ -14,9 +14,9 @@ void commit_picks(worker *w) {
     if (w->prefetches) section.prefetch(w->picks, w->count);
     for (std::size_t nth = 0; nth < w->count; ++nth) {
       const holdfast::Ptr<record> pointer(w->picks[nth].addr);
-      record changed = *pointer;
+      record changed = section.load(pointer);
       credit(w, nth, &changed);
-      *pointer = changed;
+      section.store(pointer, changed);
     }
   });
 }

@@ -205,47 +205,13 @@ hf_status hf_run(hf_space *space, unsigned flags,
 /* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
  * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
-/* For a binding that keeps copies of a section's bytes, as holdfast.hpp does. From now until the
- * section ends, the observer hears of these, and may read and write meanwhile (and hears of that
- * too). A section has one observer for all its tries: a second call is HF_INVALID, and fails the
- * try. A holdfast::Section makes this call at its first `->`, and a read-only one also at `*`.
- * *space_bytes is hf_space_bytes, which a procedure has no other way to ask. */
-typedef enum hf_event {
-  HF_BEFORE_ACCESS, /* hf_read, hf_write or hf_add of this range */
-  HF_AFTER_CHANGE,  /* hf_write or hf_add, or the zeroing of a new block */
-  HF_AFTER_FREE,    /* of this block, or of the array that had it */
-  HF_BEFORE_COMMIT, /* by hf_commit or hf_finish; no range */
-  HF_AFTER_RETRY    /* by hf_retry or hf_finish; no range */
-} hf_event;
-typedef void (*hf_observer)(hf_event event, hf_addr addr, size_t len, void *arg);
-hf_status hf_observe(hf_section *section, hf_observer observer, void *arg, uint64_t *space_bytes);
 /* For a binding that reads without calls: the page that holds addr, if a read-only try has read
  * from it and holds all of it. Otherwise NULL, as also after 65,536 pages in one try. The bytes are
  * good until the next try begins or the section ends. Other threads share them: never write there.
  * A load lends the pages of its new blocks too, until its commit. Those follow its writes. */
 const void *hf_borrow_page(hf_section *section, hf_addr addr);
-/* For the same: a byte that is nonzero once a call has failed or ended the try, until the next try
- * begins. It lasts as long as the section. */
-const unsigned char *hf_over_flag(const hf_section *section);
-/* For the same: the live block that holds addr, with its length rounded up. That is 0 if none does. */
+/* For a binding: the live block that holds addr, with its length rounded up. That is 0 if none does. */
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
-/* For holdfast.hpp alone: hf_scope_find gives the `copies` of the newest scope on the caller's stack, or
- * NULL. `frame` ends its maker's. The library keeps a value at `mark` until the scope ends. */
-const void *hf_scope_begin(size_t *mark, void *frame, void *copies);
-void hf_scope_end(const void *begun, size_t *mark);
-void *hf_scope_find(void);
-/* For the same: where a debugger finds this thread's `copies`, or NULL if that takes a walk of its stack. */
-const void *hf_scope_slot(void);
-/* For the same: two pointers' room that is the whole process's, and at first NULL. */
-void *hf_process_slots(void);
-/* For the same: until the guard ends, a fault in this mapping is noted, and opens its page. A handler
- * for SIGSEGV does that, and passes other faults on. NULL if the process has too many guards. */
-typedef struct hf_guard hf_guard;
-hf_guard *hf_guard_begin(void *start, size_t len);
-int hf_guard_has_faulted(const hf_guard *guard);
-void hf_guard_end(hf_guard *guard);
-/* For a binding: fails the try as HF_INVALID, in these words. */
-hf_status hf_refuse(hf_section *section, const char *why);
 /* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins
  * there is no part of that one, so interfaces whose sections nest refuse to begin. */
 int hf_is_in_body(void);

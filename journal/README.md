@@ -98,6 +98,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [plain-pointers](decisions/plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
 - [layouts](decisions/layouts.md): a root remembers every type that it leads to, and how much of a struct C++ shows
 - [ptr-iterator](decisions/ptr-iterator.md): why `*p` is still not a reference
+- [ptr-guesses-nothing](decisions/ptr-guesses-nothing.md): `->` only in plain sections, and the end of scopes and mirrors
 - [compiler-pass](decisions/compiler-pass.md): a pass of our own in its place, and why the tests had missed its wrong answers
 - [clang-pass](decisions/clang-pass.md): the same for Clang, where the pass comes first; and newer GCCs
 - [library-calls](decisions/library-calls.md): clocks, `snprintf` and their kin in a plain section, and warnings for the rest

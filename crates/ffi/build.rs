@@ -4,7 +4,7 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libholdfast.so");
     // Processes share an executor only if each library has one, and not every toolchain adds it unasked.
     println!("cargo::rustc-cdylib-link-arg=-Wl,--build-id");
-    // Its handler for SIGSEGV must outlast a `dlclose`.
+    // Its threads and exit handlers must outlast a `dlclose`.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,nodelete");
     println!("cargo::rerun-if-changed=build.rs");
 }

@@ -21,7 +21,6 @@
 #include <utility>
 #include <variant>
 
-#include "derived.hpp"
 #include "errors.hpp"
 #include "own_heap.hpp"
 #include "procedures.hpp"
@@ -33,8 +32,6 @@
   auto holdfast_fields(const ::holdfast::detail::FieldVisitor<Class> &holdfast_visitor) const {                       \
     return holdfast_visitor({#__VA_ARGS__, HOLDFAST_QUOTE(__VA_ARGS__)}, __VA_ARGS__);                                 \
   }                                                                                                                    \
-  /* Even in a template, where nothing calls it. */                                                                   \
-  __attribute__((used)) static void holdfast_note() noexcept { ::holdfast::detail::note_class_with_fields<Class>(); }  \
   friend struct ::holdfast::detail::ListedFields
 #define HOLDFAST_QUOTE(...) #__VA_ARGS__
 
@@ -124,7 +121,6 @@ struct FieldVisitor {
 
   template <class... Fields>
   Types<std::remove_cv_t<Fields>...> operator()(NameList names, const Fields &...fields) const {
-    note_class_with_fields<Class>();
     visit.names = names;
     (visit.add(std::addressof(fields), size_of<Fields>, std::is_integral_v<Fields> || std::is_enum_v<Fields>), ...);
     return {};
@@ -261,12 +257,6 @@ template <class T, std::size_t Braces, class More = Types<>, class = void>
 inline constexpr bool has_elements = Braces <= 100;
 template <class T, std::size_t Braces, class... More>
 inline constexpr bool has_elements<T, Braces, Types<More...>, decltype(Aggregate<Braces>::template exceed<T, More...>())> = false;
-
-// Whether an element follows the last that can be counted, even a flexible array.
-template <class T, class = void>
-inline constexpr bool has_over_hundred = true;
-template <class T>
-inline constexpr bool has_over_hundred<T, decltype(Rivals<T>::choose({HOLDFAST_LIST(HOLDFAST_BRACES, 90, 10), {}}))> = false;
 
 // GCC initialises no struct at all whose flexible array's elements have a constructor or a default value.
 template <class T>

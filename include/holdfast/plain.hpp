@@ -45,6 +45,8 @@ void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
 void holdfast_plain_prefetch(const void *start, std::size_t len) noexcept;
 void holdfast_plain_restart_on_change() noexcept;
 void holdfast_plain_set_name(const char *name) noexcept;
+// Throws Invalid. Its twin does nothing.
+void holdfast_plain_before_following_ptr();
 // These two run the original of the function that they are given, and not its twin.
 void *holdfast_plain_root(const char *name, holdfast::detail::GetRoot get) noexcept;
 void holdfast_plain_set_root(const char *name, const void *to, holdfast::detail::ChangeRoot change) noexcept;
@@ -100,7 +102,7 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 //
 // Inside another section with plain pointers it becomes a part of that one. An exception then drops only this part's writes.
 // The outer one throws Invalid if it reads an older state than `access` allows, or another than its snapshot's.
-// Inside Space::run, Space::call, hf_run, a procedure or a holdfast::Using, it throws Invalid. So it does if the body leaves a
+// Inside Space::run, Space::call, hf_run or a procedure, it throws Invalid. So it does if the body leaves a
 // pointer to the process's own memory in the space.
 template <class Body>
 auto atomically(Body body, Access access = Mode::writing) {
@@ -223,6 +225,16 @@ auto call_keyed(std::uint64_t key, const void *about, const Body &body) {
 }
 
 }  // namespace holdfast::plain
+
+// What lets a Ptr's `->` compile.
+template <class T>
+struct holdfast::detail::PlainPointer {
+  static T *to(hf_addr addr) {
+    plain::detail::holdfast_plain_before_following_ptr();
+    return reinterpret_cast<T *>(addr);
+  }
+  static void prefetch(T *first, std::size_t count) { plain::prefetch(first, std::min(count, SIZE_MAX / sizeof(T)) * sizeof(T)); }
+};
 
 // Always inlined, or GCC warns that `delete` does not match.
 #define HOLDFAST_ALLOCATOR inline __attribute__((always_inline))

@@ -1,11 +1,9 @@
 ---
-status: open
-kind: crashes
-summary: C++'s `->` installs a handler for `SIGSEGV` in a writing section. A crash reporter that installs itself only over the default then stays off. Under a later handler that passes nothing on, an access outside an object ends the process. New in 0.3.0.
-workaround: Install your own before the first section. Or use `SA_SIGINFO`, and pass on the faults that you do not know.
-tests: [`an_arrow_leaves_the_handler_of_faults_as_it_was`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # arrow-installs-handler: a program can notice the handler behind `->`
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `a_wide_section_takes_no_addresses_and_no_signal_from_its_process` in `typed.cpp`. Plain pointers still have their own handler, which names a stray access. What follows tells of 0.3.0.
 
 **Fixed for the program's own handlers. Open for a program that asks which handler is set.**
 

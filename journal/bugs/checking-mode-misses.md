@@ -2,7 +2,7 @@
 status: open
 kind: wrong
 summary: A debug build does not refuse a write through a pointer that `++p` has stepped into the next live block. Nor does it check a call in an executor, or always see another process's latest free.
-workaround: Index with `p[i]`, or `borrow`.
+workaround: Index a plain pointer, as in `p[i]`.
 tests: [`a_debug_build_refuses_a_step_into_the_next_block`](../../crates/ffi/tests/suite/containers.rs)
 ---
 # checking-mode-misses: three wrong writes that a debug build lets through (open)

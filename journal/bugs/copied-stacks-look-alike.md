@@ -1,11 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: In C++, `->` can go through another fiber's section if fibers copy their stacks to the same addresses, as libco's can, and two nested functions each skip a `Using` that the other fiber has made. Greenlets are told apart on x86-64 if their module is optimised, but the main one not always.
-workaround: Give each fiber its own stack, or use `load` and `store`.
-tests: [`test_so_it_has_on_other_fibers_that_share_a_stack`](../../bindings/python/tests/test_greenlets.py)
+status: fixed
 ---
-# greenlets-reuse-marks: a greenlet believed a mark that another had left (fixed), and copied-stacks-look-alike (open)
+# greenlets-reuse-marks: a greenlet believed a mark that another had left (fixed), and copied-stacks-look-alike (fixed)
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `fibers_may_share_a_stack` in `fibers.cpp`. What follows tells of 0.3.0.
 
 **Found by.** A model reading the fix of [shared-stack-fibers-mix](shared-stack-fibers-mix.md). Its script was lost, and another model wrote a new one. Release 0.2.0 mixes greenlets up too.
 

@@ -1,11 +1,9 @@
 ---
-status: open
-kind: slow
-summary: In C++, `->` to the first of an array of structs that end in an array of one reads the whole array, and conflicts with all of it: 1.4 s for 256 MiB. A later element reads about 128 KiB, or all if the program derives a struct with a flexible array from its type. New in 0.3.0.
-workaround: Write `std::array<T, 1>`, or use `*`.
-tests: [`the_first_of_many_structs_that_end_in_an_array_of_one_is_read_alone`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
-# first-element-reads-all: `->` reads a whole array of structs that end in an array of one (open)
+# first-element-reads-all: `->` reads a whole array of structs that end in an array of one (fixed)
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `the_first_element_meets_no_other` in `plain_ptr.cpp`. What follows tells of 0.3.0.
 
 **Found by.** A model testing the fix of [flexible-array-lost](flexible-array-lost.md), which made it.
 

@@ -1,11 +1,9 @@
 ---
-status: open
-kind: slow
-summary: In C++, a recursion with a `Using` or a read-only `run` at each level takes time and memory by the square of its depth: 2.7 s and 280 MB for 4,000 levels. New in 0.3.0.
-workaround: Make one at the top.
-tests: [`scopes_nest_deeply_at_little_cost`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # nested-scopes-crawl: a `Using` at each level of a recursion is slow
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `nested_sections_take_memory_in_proportion` in `fibers.cpp`. What follows tells of 0.3.0.
 
 **No longer cubic. Open, since it is still quadratic.** Release 0.2.0 is linear.
 

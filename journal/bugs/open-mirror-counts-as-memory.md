@@ -1,11 +1,9 @@
 ---
-status: open
-kind: crashes
-summary: In C++, `mlockall` can take as much memory as the space is long, while open writing sections have followed `->` to over 8,192 separate stretches of pages. Strict overcommit counts as much.
-workaround: Call `mlockall` before sections begin, and leave `vm.overcommit_memory` at 0 or 1. Or use `*`.
-tests: [`a_very_wide_section_counts_only_for_what_it_touches`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # open-mirror-counts-as-memory: the mirror of an open section counted in full
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `a_wide_section_takes_no_addresses_and_no_signal_from_its_process` in `typed.cpp`. What follows tells of 0.3.0.
 
 **Fixed up to 8,192 separate stretches of pages in a process. Open beyond.**
 

@@ -1,11 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: In C++, a method that leaves its object by `this + 1` or a `reinterpret_cast`, behind a `Ptr`'s `->`, can read nonsense. So can the flexible array of a class that hides its fields, as one with a constructor or over a hundred fields does. A write there is refused, and so is a writing section's read of another page.
-workaround: End a plain struct with a flexible array, list the fields with `HOLDFAST_FIELDS`, derive, or `borrow` those bytes first.
-tests: [`a_read_outside_an_object_is_right_or_refused`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # ptr-reads-outside: an access outside an object that no type announces
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `an_access_outside_an_object_is_right` in `plain_ptr.cpp`. What follows tells of 0.3.0.
 
 **Fixed for writes, and for a writing section's reads of other pages. Open for the other reads.**
 

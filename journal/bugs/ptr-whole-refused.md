@@ -1,11 +1,9 @@
 ---
-status: open
-kind: crashes
-summary: In C++, `->` to both a part of an object and the whole throws `Invalid`, if one is not aligned for its type. In a process that is short of addresses, so does a whole that comes second and is longer than 1 GiB, or than a thousandth of `ulimit -v`. Rarely, a shorter one does there too.
-workaround: Follow the whole first, and use `*` for what is not aligned.
-tests: [`with_few_addresses_a_long_array_follows_its_element`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # ptr-whole-refused: a whole that cannot share memory with its part
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `a_part_lies_within_its_whole_whichever_comes_first` in `plain_ptr.cpp`. What follows tells of 0.3.0.
 
 **Fixed for objects of ordinary size. Open for the rest.**
 

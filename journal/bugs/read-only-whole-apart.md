@@ -1,11 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: In a read-only C++ section, a whole that crosses pages and is followed after its part has its own copy, so `&part->x != &whole->part.x`. The values are right.
-workaround: Follow the whole first.
-tests: [`a_read_only_whole_across_pages_lies_around_its_part`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
-# read-only-copy-moves: one object had two addresses (fixed), and read-only-whole-apart (open)
+# read-only-copy-moves: one object had two addresses (fixed), and read-only-whole-apart (fixed)
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `a_part_lies_within_its_whole_whichever_comes_first` in `plain_ptr.cpp`. What follows tells of 0.3.0.
 
 **Found by.** A model testing the C++ clients of 0.2.0.
 

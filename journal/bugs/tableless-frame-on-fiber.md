@@ -1,11 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: On a C++ fiber, `->` can be refused or go through the wrong section, if code with no unwind tables lies between two of its scopes. That is new in 0.3.0. The wrong one is also taken if fibers other than Boost's or `makecontext`'s have their stacks within their thread's, and any keeps a `Using` on the heap.
-workaround: Build with unwind tables, keep each `Using` in a frame, or use the `Section`'s own functions.
-tests: [`each_fiber_follows_pointers_through_its_own_section`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
 # tableless-frame-on-fiber: a fiber's start looks like any frame that has no unwind table
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `frames_with_no_unwind_table_mix_up_no_sections` in `fibers.cpp`. What follows tells of 0.3.0.
 
 **Open.** A write can go through the wrong section, so that a commit lacks it.
 

@@ -1,11 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: In C++, `->` can go through another coroutine's section if a `Using` is held across a `co_await`. So it can with a body or a `Using` that moves to another thread, and with a `Using` on the heap among fibers that share a stack and [are not told apart](copied-stacks-look-alike.md#copied-stacks-look-alike).
-workaround: End each `Using` before a `co_await` or such a move, and keep such a fiber's on its stack.
-tests: [`each_fiber_follows_pointers_through_its_own_section`](../../crates/ffi/tests/suite/cpp.rs)
+status: fixed
 ---
-# fiber-writes-to-other-section: `->` went through another fiber's section (fixed), and using-across-await (open)
+# fiber-writes-to-other-section: `->` went through another fiber's section (fixed), and using-across-await (fixed)
+
+**Fixed in 0.4.0,** where [a `Ptr` no longer guesses](../decisions/ptr-guesses-nothing.md) its section or its object's extent. The test is `coroutines_keep_their_sections_apart` in `fibers.cpp`. What follows tells of 0.3.0.
 
 **Found by.** A model testing the C++ clients. Release 0.2.0 has it too.
 

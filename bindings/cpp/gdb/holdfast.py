@@ -39,7 +39,7 @@ ADDRESS_TOP = re.compile(b"[\x20-\x2f]\x00\x00")
 CLOSED_ADDRESS = re.compile(r"Cannot access memory at address (0x2[0-9a-f]{11})\b")
 # An assignment, a step or a call.
 SIDE_EFFECT = re.compile(r"(?<![=!<>])=(?!=)|<<=|>>=|\+\+|(?<! )--|--(?! )|(?<!sizeof)(?<=[\w>)\]])\s*\(")
-OPEN_SECTIONS = ["'holdfast::plain::Block::open_'->section_", "(*'holdfast::detail::current_slot')->section_"]
+OPEN_PLAIN_SECTION = "'holdfast::plain::Block::open_'->section_"
 
 
 def memory(address: int, length: int) -> bytes:
@@ -55,11 +55,33 @@ def addresses_in(data: bytes) -> Iterator[int]:
     return (int.from_bytes(data[end - 8 : end], "little") for end in ends if end % 8 == 0)
 
 
+def open_sections() -> Iterator[gdb.Value]:
+    """The handle of the thread's plain section, and then of each holdfast::Section that the selected frame or a caller has."""
+    with contextlib.suppress(gdb.error):
+        yield gdb.parse_and_eval(OPEN_PLAIN_SECTION)
+    frame = gdb.selected_frame()
+    while frame is not None:
+        for variable in variables_of(frame):
+            if re.fullmatch(r"(const )?holdfast::Section( &)?", str(variable.type.strip_typedefs())):
+                with contextlib.suppress(gdb.error):
+                    yield variable.value(frame)["handle_"]
+        frame = frame.older()
+
+
+def variables_of(frame: gdb.Frame) -> Iterator[gdb.Symbol]:
+    """The innermost first. A frame without debug information has none."""
+    with contextlib.suppress(RuntimeError):
+        block = frame.block()
+        while block is not None and not block.is_static:
+            yield from (symbol for symbol in block if symbol.is_variable or symbol.is_argument)
+            block = block.superblock
+
+
 def own_changes() -> List[Tuple[int, int, int, bytes]]:
     """What the selected thread's try has done: each change's kind, address, length or delta, and bytes."""
-    for expression in OPEN_SECTIONS:
+    for handle in open_sections():
         try:
-            log = memory(*struct.unpack("QQ", memory(int(gdb.parse_and_eval(expression)), 16)))
+            log = memory(*struct.unpack("QQ", memory(int(handle), 16)))
         except gdb.error:
             continue
         changes, at = [], 0

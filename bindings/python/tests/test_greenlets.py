@@ -1,7 +1,6 @@
 """Sections in greenlets, which take turns on one thread and one stack."""
 
 import ctypes
-import itertools
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -15,7 +14,6 @@ from greenlet import getcurrent, greenlet
 from holdfast import Section, Space, Struct, i64
 
 Transfer = Callable[..., bool]
-Play = Callable[..., bytes]
 
 
 def attached_library(cluster: Cluster, name: str, level: str) -> ctypes.PyDLL:
@@ -32,10 +30,10 @@ def attached_library(cluster: Cluster, name: str, level: str) -> ctypes.PyDLL:
 def transfer(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Transfer]:
     library = attached_library(cluster, "transfer", request.param)
 
-    def call(pause: Callable[[], None], has_body: bool, goes_deep: bool = False, entry: str = "transfer") -> bool:
+    def call(pause: Callable[[], None], has_body: bool, entry: str = "transfer") -> bool:
         function = library[entry]
         function.restype = ctypes.c_bool
-        return bool(function(ctypes.CFUNCTYPE(None)(pause), has_body, goes_deep))
+        return bool(function(ctypes.CFUNCTYPE(None)(pause), has_body))
 
     yield call
     library.detach()
@@ -49,7 +47,7 @@ def deeper(levels: int, work: Callable[[], bool]) -> bool:
 def test_each_greenlet_follows_pointers_through_its_own_section(transfer: Transfer) -> None:
     hub, chance = getcurrent(), random.Random(1)
     for _ in range(20):
-        works = [partial(transfer, hub.switch, chance.random() < 0.5, chance.random() < 0.5) for _ in range(3)]
+        works = [partial(transfer, hub.switch, chance.random() < 0.5) for _ in range(3)]
         waiting = [greenlet(partial(deeper, chance.randrange(3), work)) for work in works]
         while waiting:
             turn = chance.choice(waiting)
@@ -59,20 +57,9 @@ def test_each_greenlet_follows_pointers_through_its_own_section(transfer: Transf
                 waiting.remove(turn)
 
 
-def test_so_do_two_whose_frames_cover_each_other(transfer: Transfer) -> None:
-    entries, either = ["transfer", "wide_transfer", "wider_transfer"], [False, True]
-    for first, second, *have_bodies in itertools.product(entries, entries, either, either):
-        works = zip(have_bodies, [first, second], strict=True)
-        both = [greenlet(partial(transfer, getcurrent().switch, has_body, True, entry)) for has_body, entry in works]
-        while both := [it for it in both if not it.dead]:
-            for turn in both:
-                assert turn.switch() or not turn.dead, (first, second, have_bodies)
-
-
-@pytest.mark.parametrize("goes_deep", [False, True])
-def test_so_does_one_that_has_started_another_within_its_section(transfer: Transfer, goes_deep: bool) -> None:
+def test_so_does_one_that_has_started_another_within_its_section(transfer: Transfer) -> None:
     inner = greenlet(partial(transfer, getcurrent().switch, False))
-    is_saved = transfer(lambda: inner or inner.switch(), False, goes_deep)
+    is_saved = transfer(lambda: inner or inner.switch(), False)
     while not inner.dead:
         inner_is_saved = inner.switch()
     assert is_saved and inner_is_saved
@@ -84,70 +71,15 @@ def test_a_greenlet_outlasts_the_frames_that_started_it(transfer: Transfer, entr
 
     def work() -> bool:
         hub.switch()
-        return transfer(hub.switch, True, False, entry)
+        return transfer(hub.switch, True, entry)
 
     waiting = [greenlet(work) for _ in range(2)]
     for turn in waiting:
         deeper(8, turn.switch)
     while waiting := [it for it in waiting if not it.dead]:
         for turn in waiting:
-            transfer(lambda: None, False, False, "scribble")
+            transfer(lambda: None, False, "scribble")
             assert turn.switch() or not turn.dead
-
-
-@pytest.fixture(scope="module", params=["-O0", "-O2"])
-def scripts(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[ctypes.PyDLL]:
-    library = attached_library(cluster, "scripts", request.param)
-    library.take_reads.restype = ctypes.c_char_p
-    yield library
-    library.detach()
-
-
-def on_greenlets(library: ctypes.PyDLL, turns: str, *scripts: bytes) -> bytes:
-    """Each digit of `turns` resumes one script. Returns the section that each read went through."""
-    pause = ctypes.CFUNCTYPE(None)(getcurrent().switch)
-    greenlets = [greenlet(partial(library.play, script, pause)) for script in scripts]
-    for turn in turns:
-        greenlets[int(turn)].switch()
-    assert all(it.dead for it in greenlets)
-    return bytes(library.take_reads())
-
-
-def on_copied_stacks(library: ctypes.PyDLL, turns: str, *scripts: bytes) -> bytes:
-    """The same on fibers that share a stack, and that nothing else tells apart."""
-    library.play_on_copied_stacks(turns.encode(), (ctypes.c_char_p * len(scripts))(*scripts))
-    return bytes(library.take_reads())
-
-
-on_each_kind = pytest.mark.parametrize("play", [on_greenlets, on_copied_stacks])
-
-
-@on_each_kind
-def test_an_ended_sections_mark_is_not_taken_for_a_later_ones(scripts: ctypes.PyDLL, play: Play) -> None:
-    assert play(scripts, "012012323", b"2.e", b"3.e", b".4.re", b"5.re") == b"45"
-
-
-@on_each_kind
-def test_nor_is_a_section_adopted_by_a_frame_that_covers_its_mark(scripts: ctypes.PyDLL, play: Play) -> None:
-    assert play(scripts, "0101", b"(1.re)", b"[2.re]") == b"12"
-
-
-@on_each_kind
-def test_a_function_has_its_callers_section_where_another_has_its_own(scripts: ctypes.PyDLL, play: Play) -> None:
-    assert play(scripts, "0101", b"2.(r)e", b"4(6.re)e") == b"26"
-
-
-def test_so_it_has_if_that_greenlet_has_no_outer_section(scripts: ctypes.PyDLL) -> None:
-    assert on_greenlets(scripts, "0101", b"2.(r)e", b"(6.re)") == b"26"
-
-
-@pytest.mark.xfail(strict=True, reason="copied-stacks-look-alike: each has the other's mark where it has no `Using`")
-def test_so_it_has_on_other_fibers_that_share_a_stack(scripts: ctypes.PyDLL) -> None:
-    assert on_copied_stacks(scripts, "0101", b"2.(r)e", b"(6.re)") == b"26"
-
-
-def test_each_greenlet_finds_the_using_that_it_keeps_on_the_heap(scripts: ctypes.PyDLL) -> None:
-    assert on_greenlets(scripts, "01010", b"h1.r.re", b"h2.re") == b"121"
 
 
 class Tally(Struct):

@@ -10,9 +10,8 @@ use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
 use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
 
-use crate::handle::{Event, Out, SectionHandle, array, beside_section, buffer, cleared, null, with_section};
+use crate::handle::{Out, SectionHandle, array, beside_section, buffer, cleared, null, with_section};
 use crate::heap::after_alloc;
-use crate::observer::tell_after;
 use crate::status::Status;
 
 /// Receives a walk's entries. They are valid until it returns.
@@ -125,22 +124,6 @@ pub unsafe extern "C" fn hf_array_locate(
     unsafe { operate(section, locate) }
 }
 
-/// An array is the one collection whose memory a program reads and writes itself, and so may have copies of.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_array_destroy(
-    section: *const SectionHandle,
-    collection: Option<&Handle>,
-) -> Status {
-    let mut freed = (Addr::NULL, 0);
-    let destroy = async |section: &mut AsyncSection| {
-        let array = given(collection)?;
-        freed = (array.addr(), raw::array::destroy(section, array).await? as usize);
-        Ok(())
-    };
-    // SAFETY: see the crate's rule.
-    unsafe { tell_after(operate(section, destroy), section, Event::AfterFree, freed.0, freed.1) }
-}
-
 /// Defines functions that take a section, run a body with it, and return a status.
 macro_rules! export {
     ($(fn $name:ident($section:ident $(, $arg:ident: $type:ty)*) $body:block)*) => {$(
@@ -157,6 +140,10 @@ macro_rules! export {
 }
 
 export! {
+    fn hf_array_destroy(section, collection: Option<&Handle>) {
+        raw::array::destroy(section, given(collection)?).await.map(drop)
+    }
+
     fn hf_map_create(section, key_len: usize, value_len: usize, expected: u64, created: Out<Handle>) {
         let created = cleared(created, "map", Handle::zeroed())?;
         raw::map::create(section, key_len, value_len, expected).await.map(|handle| *created = handle)

@@ -3,8 +3,8 @@
 //! A forked child has copies of its parent's handles but none of the threads behind them, so using one would
 //! hang. Each handle records the process that made it, and is refused anywhere else.
 
-use std::cell::{Cell, RefCell, UnsafeCell};
-use std::ffi::{CStr, c_char, c_void};
+use std::cell::{RefCell, UnsafeCell};
+use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 
 use holdfast::{Addr, Error, PinnedPage, Process, Result, Section, Space};
@@ -31,12 +31,9 @@ pub struct OpenSection {
     /// A debugger finds these at the handle's own address.
     changes: Changes,
     held: Held,
-    pub observer: Cell<Option<Observer>>,
     pub written: Written,
     /// From `hf_borrow_page`.
     pub lent_pages: RefCell<Vec<PinnedPage>>,
-    /// Behind `hf_over_flag`.
-    pub is_over: Cell<bool>,
     pub lines: RefCell<RecentLines>,
 }
 
@@ -47,35 +44,13 @@ enum Held {
     Lent(*mut Section),
 }
 
-/// `hf_event`.
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub enum Event {
-    BeforeAccess,
-    AfterChange,
-    AfterFree,
-    BeforeCommit,
-    AfterRetry,
-}
-
-/// `hf_observer`.
-pub type ObserverFunction = unsafe extern "C" fn(Event, Addr, usize, *mut c_void);
-
-#[derive(Clone, Copy)]
-pub struct Observer {
-    pub function: ObserverFunction,
-    pub arg: *mut c_void,
-}
-
 impl OpenSection {
     fn new(held: Held) -> OpenSection {
         OpenSection {
             changes: Changes::default(),
             held,
-            observer: Cell::new(None),
             written: Written::default(),
             lent_pages: RefCell::default(),
-            is_over: Cell::new(false),
             lines: RefCell::default(),
         }
     }
@@ -102,7 +77,6 @@ impl OpenSection {
     pub fn begin_next_try(&self) {
         self.changes.clear();
         self.lent_pages.borrow_mut().clear();
-        self.is_over.set(false);
     }
 
     pub fn is_lent(&self) -> bool {
@@ -200,7 +174,6 @@ pub unsafe fn with_recent_lines(
         // SAFETY: the caller's promise makes this the only reference.
         let section = unsafe { &mut *open.get() };
         contain(|| work(open, section)).map_err(|error| {
-            open.is_over.set(true);
             open.lines.borrow_mut().forget();
             section.fail(error)
         })

@@ -7,8 +7,7 @@ use holdfast::{Addr, Section, block_on};
 
 use crate::cancellation::uncancellable;
 use crate::debugger::Change;
-use crate::handle::{Event, Out, SectionHandle, beside_section, cleared, null, string, with_section};
-use crate::observer::tell_after;
+use crate::handle::{Out, SectionHandle, beside_section, cleared, null, string, with_section};
 use crate::status::Status;
 
 #[unsafe(no_mangle)]
@@ -29,15 +28,13 @@ pub unsafe extern "C" fn hf_alloc(
     unsafe { after_alloc(with_section(section, alloc), section, block, len) }
 }
 
-/// Tells those who keep copies that a new block is zero, if `status` says that there is one. `section` must be null or live.
+/// Tells the recent lines and a debugger that a new block is zero, if `status` says that there is one. `section` must be null or live.
 pub unsafe fn after_alloc(status: Status, section: *const SectionHandle, block: Addr, len: usize) -> Status {
-    // SAFETY: the caller's promise.
-    unsafe {
-        if status == Status::OK {
-            beside_section(section, |open| open.note(block, Change::Zero(len)));
-        }
-        tell_after(status, section, Event::AfterChange, block, len)
+    if status == Status::OK {
+        // SAFETY: the caller's promise.
+        unsafe { beside_section(section, |open| open.note(block, Change::Zero(len))) };
     }
+    status
 }
 
 #[unsafe(no_mangle)]
@@ -52,15 +49,31 @@ pub unsafe extern "C" fn hf_free_and_measure(
     addr: Addr,
     len: Out<usize>,
 ) -> Status {
-    let mut freed = 0;
     let free = |section: &mut Section| {
         let len = cleared(len, "len", 0)?;
-        freed = block_on(section.as_async().free_and_measure(addr))? as usize;
-        *len = freed;
+        *len = block_on(section.as_async().free_and_measure(addr))? as usize;
         Ok(())
     };
     // SAFETY: see the crate's rule.
-    unsafe { tell_after(with_section(section, free), section, Event::AfterFree, addr, freed) }
+    unsafe { with_section(section, free) }
+}
+
+/// `block` is an `hf_range`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_block_at(
+    section: *const SectionHandle,
+    addr: Addr,
+    block: Out<[u64; 2]>,
+) -> Status {
+    let look_up = |section: &mut Section| {
+        let block = cleared(block, "block", [0; 2])?;
+        if let Some(found) = block_on(section.as_async().block_of_object(addr))? {
+            *block = [found.addr.0, found.len];
+        }
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, look_up) }
 }
 
 #[unsafe(no_mangle)]

@@ -16,18 +16,14 @@ mod checks;
 mod collections;
 mod debugger;
 mod exits;
-mod guards;
 mod handle;
 mod heap;
 mod lines;
-mod observer;
 mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;
 mod races;
-mod reach;
 mod reserve;
-mod scopes;
 mod section;
 mod snapshot;
 mod space;

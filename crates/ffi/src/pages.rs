@@ -1,10 +1,10 @@
-//! What lets a binding read without a call into the library: a read-only try's pages, a load's new ones, and a flag that says whether a try is open.
+//! What lets a binding read without a call into the library: a read-only try's pages, and a load's new ones.
 
 use std::ptr::null;
 
 use holdfast::{Addr, PAGE_BYTES, Section};
 
-use crate::handle::{Handle, SectionHandle, with_open_section};
+use crate::handle::{SectionHandle, with_open_section};
 use crate::races;
 
 /// A try that reads more than this lets go of its own pages, so a scan must not keep them all here.
@@ -30,10 +30,4 @@ pub unsafe extern "C" fn hf_borrow_page(section: *const SectionHandle, addr: Add
         })
     };
     bytes
-}
-
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hf_over_flag(section: *const SectionHandle) -> *const bool {
-    // SAFETY: see the crate's rule.
-    unsafe { Handle::open(section, "section") }.map_or(&true, |open| open.is_over.as_ptr())
 }

@@ -12,10 +12,9 @@ use smallvec::SmallVec;
 use crate::cancellation::uncancellable;
 use crate::debugger::Change;
 use crate::handle::{
-    Event, Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, beside_section, buffer, cleared,
-    lend, null, string, with_open_section, with_recent_lines, with_section, with_section_briefly,
+    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, beside_section, buffer, cleared, lend, null,
+    string, with_recent_lines, with_section, with_section_briefly,
 };
-use crate::observer::{tell, tell_after};
 use crate::races;
 use crate::status::{Status, report};
 
@@ -119,10 +118,7 @@ pub unsafe extern "C" fn hf_read(
         Ok(())
     };
     // SAFETY: see the crate's rule.
-    unsafe {
-        tell(section, Event::BeforeAccess, addr, len);
-        with_recent_lines(section, read)
-    }
+    unsafe { with_recent_lines(section, read) }
 }
 
 #[inline(never)]
@@ -142,21 +138,17 @@ pub unsafe extern "C" fn hf_prefetch(
     unsafe { with_section(section, |section| section.prefetch(&pairs(array(ranges, count, "ranges")?))) }
 }
 
-/// Like [`with_section_briefly`], for `work` that changes this range.
+/// Like [`with_section_briefly`], for `work` that changes the bytes at `addr`.
 #[inline]
 unsafe fn change<'a>(
     section: *const SectionHandle,
     addr: Addr,
-    len: usize,
     work: impl FnOnce(&mut Section) -> Result<Change<'a>>,
 ) -> Status {
     let noted =
         |open: &OpenSection, section: &mut Section| work(section).map(|change| open.note(addr, change));
     // SAFETY: the caller's promise.
-    unsafe {
-        tell(section, Event::BeforeAccess, addr, len);
-        tell_after(with_recent_lines(section, noted), section, Event::AfterChange, addr, len)
-    }
+    unsafe { with_recent_lines(section, noted) }
 }
 
 #[unsafe(no_mangle)]
@@ -172,14 +164,14 @@ pub unsafe extern "C" fn hf_write(
         section.write(addr, from).map(|()| Change::Write(from))
     };
     // SAFETY: see the crate's rule.
-    unsafe { change(section, addr, len, write) }
+    unsafe { change(section, addr, write) }
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add(section: *const SectionHandle, addr: Addr, delta: i64) -> Status {
     let add = |section: &mut Section| section.add(addr, delta).map(|()| Change::Add(delta));
     // SAFETY: see the crate's rule.
-    unsafe { change(section, addr, size_of::<i64>(), add) }
+    unsafe { change(section, addr, add) }
 }
 
 #[unsafe(no_mangle)]
@@ -188,35 +180,25 @@ pub unsafe extern "C" fn hf_wait_for_change(
     ms: u32,
     changed: Out<c_int>,
 ) -> Status {
-    let wait = |open: &OpenSection, section: &mut Section| {
+    let wait = |section: &mut Section| {
         let changed = cleared(changed, "changed", 0)?;
         *changed = section.wait_for_change(Duration::from_millis(ms.into()))?.into();
-        open.is_over.set(*changed != 0);
         Ok(())
     };
     // SAFETY: see the crate's rule.
-    uncancellable(|| unsafe { with_open_section(section, wait) })
+    unsafe { with_section(section, wait) }
 }
 
-/// Call before a try ends. `section` must be null or live.
-unsafe fn end_try(section: *const SectionHandle, may_commit: bool) {
+/// `section` must be null or live.
+unsafe fn before_commit(section: *const SectionHandle) {
     // SAFETY: the caller's promise.
-    unsafe {
-        if may_commit {
-            tell(section, Event::BeforeCommit, Addr::NULL, 0);
-            beside_section(section, |open| open.written.before_commit());
-        }
-        beside_section(section, |open| open.is_over.set(true));
-    }
+    unsafe { beside_section(section, |open| open.written.before_commit()) }
 }
 
 /// Call when the next try has begun. `section` must be live.
 unsafe fn begin_next_try(section: *const SectionHandle) -> Status {
     // SAFETY: the caller's promise.
-    unsafe {
-        beside_section(section, OpenSection::begin_next_try);
-        tell(section, Event::AfterRetry, Addr::NULL, 0);
-    }
+    unsafe { beside_section(section, OpenSection::begin_next_try) };
     Status::OK
 }
 
@@ -224,7 +206,7 @@ unsafe fn begin_next_try(section: *const SectionHandle) -> Status {
 pub unsafe extern "C" fn hf_commit(section: *const SectionHandle) -> Status {
     // SAFETY: see the crate's rule.
     unsafe {
-        end_try(section, true);
+        before_commit(section);
         as_owner(section, Section::commit)
     }
 }
@@ -246,8 +228,10 @@ pub unsafe extern "C" fn hf_finish(
     body_status: Status,
     again: Out<c_int>,
 ) -> Status {
-    // SAFETY: see the crate's rule.
-    unsafe { end_try(section, body_status == Status::OK) };
+    if body_status == Status::OK {
+        // SAFETY: see the crate's rule.
+        unsafe { before_commit(section) };
+    }
     let mut result = Ok(());
     let mut has_begun_next = false;
     let turn = |section: &mut Section| {

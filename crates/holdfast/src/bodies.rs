@@ -11,8 +11,9 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 
+use crate::callers::walk_callers;
 use crate::stack::ThreadStack;
-use crate::{Process, unsure_memory, walk_callers};
+use crate::{Process, unsure_memory};
 
 thread_local! {
     /// How many bodies have begun on this thread and not returned, and in which process. A forked child is in none of its parent's.
@@ -75,7 +76,7 @@ pub fn is_in_body() -> bool {
 #[cold]
 pub(crate) fn is_in_pools_job() -> bool {
     // A `Backtrace` would not end at the start of a greenlet.
-    walk_callers(&mut |_, _| true).is_none() && shows_pools_job(&Backtrace::force_capture().to_string())
+    !walk_callers(&mut |_, _| true) && shows_pools_job(&Backtrace::force_capture().to_string())
 }
 
 /// With line tables alone a function's name has no path, and the next line, which has its file, tells its crate.
@@ -100,17 +101,17 @@ unsafe extern "C" {
 #[cold]
 fn search_stack() -> bool {
     let (mut has_found_body, mut last, mut last_frame) = (false, 0, 0);
-    let greenlet = walk_callers(&mut |frame, return_address| {
+    let is_on_greenlet = walk_callers(&mut |frame, return_address| {
         (last, last_frame) = (return_address, frame);
         has_found_body = _Unwind_FindEnclosingFunction(last) == as_body as *const () as usize;
         !has_found_body
     });
     has_found_body
-        || greenlet.is_none() && end_of_unseen_frames(last).is_some_and(|end| may_hold_mark(last_frame..end))
+        || !is_on_greenlet && end_of_unseen_frames(last).is_some_and(|end| may_hold_mark(last_frame..end))
 }
 
 /// The end of the thread's stack, if that is in use and a walk of the callers has stopped short of it, at this return address.
-pub fn end_of_unseen_frames(last: usize) -> Option<usize> {
+fn end_of_unseen_frames(last: usize) -> Option<usize> {
     // A thread's first frame returns nowhere, and that of `makecontext` to the first byte of a function.
     if last == 0 || _Unwind_FindEnclosingFunction(last + 1) == last {
         return None;

@@ -10,42 +10,29 @@ unsafe extern "C" {
     -> c_int;
     fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
     fn _Unwind_GetIP(frame: *mut c_void) -> usize;
-    fn _Unwind_GetGR(frame: *mut c_void, register: c_int) -> usize;
 }
-
-/// The DWARF numbers of the registers that a call preserves.
-const PRESERVED: &[c_int] = if cfg!(target_arch = "x86_64") { &[3, 6, 12, 13, 14, 15] } else { &[] };
-
-/// The registers of a greenlet's first frame. They stay the same while it lives, and an optimised build keeps the greenlet's address
-/// in one. So two that differ are two greenlets, though two that are equal need not be one.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Greenlet([usize; PRESERVED.len()]);
 
 struct Walk<'a> {
     goes_on: &'a mut dyn FnMut(usize, usize) -> bool,
-    greenlet: Option<Greenlet>,
+    is_on_greenlet: bool,
 }
 
-/// Gives `goes_on` the end and the return address of each frame that has an unwind table, the innermost first. Returns the greenlet
-/// whose start it has come to, if any.
+/// Gives `goes_on` the end and the return address of each frame that has an unwind table, the innermost first. Returns whether it
+/// has come to the start of a greenlet.
 #[cold]
-pub fn walk_callers(goes_on: &mut dyn FnMut(usize, usize) -> bool) -> Option<Greenlet> {
+pub fn walk_callers(goes_on: &mut dyn FnMut(usize, usize) -> bool) -> bool {
     extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
         // SAFETY: the unwinder passes a live frame, and the walk that it was given.
         let (walk, end, return_address) =
             unsafe { (&mut *walk.cast::<Walk>(), _Unwind_GetCFA(frame), _Unwind_GetIP(frame)) };
-        if is_greenlets(return_address) {
-            // SAFETY: the unwinder knows where each frame's preserved registers are.
-            let registers = std::array::from_fn(|index| unsafe { _Unwind_GetGR(frame, PRESERVED[index]) });
-            walk.greenlet = Some(Greenlet(registers));
-        }
+        walk.is_on_greenlet = is_greenlets(return_address);
         // Anything but zero ends the walk.
-        (!(walk.goes_on)(end, return_address) || walk.greenlet.is_some()).into()
+        (!(walk.goes_on)(end, return_address) || walk.is_on_greenlet).into()
     }
-    let mut walk = Walk { goes_on, greenlet: None };
+    let mut walk = Walk { goes_on, is_on_greenlet: false };
     // SAFETY: `visit` has the type that the unwinder calls, and does not unwind.
     unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) };
-    walk.greenlet
+    walk.is_on_greenlet
 }
 
 fn is_greenlets(code: usize) -> bool {

@@ -34,9 +34,8 @@ pub use bytemuck;
 
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 #[doc(hidden)]
-pub use bodies::{as_body, end_of_unseen_frames, is_in_body, run_as_body};
+pub use bodies::{as_body, is_in_body, run_as_body};
 #[doc(hidden)]
-pub use callers::{Greenlet, walk_callers};
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use exits::{has_been_executor, note_exit, watch_main_thread};

@@ -53,6 +53,7 @@ void holdfast_plain_before_move(void *, const void *, Moved) noexcept {}
 void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
 void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
+void holdfast_plain_before_following_ptr() { throw Invalid(HOLDFAST_PTR_ADVICE); }
 // Only an operation calls this, and that is no twin.
 void *holdfast_plain_scratch(std::size_t len) noexcept { return Block::current().scratch(len); }
 
@@ -85,6 +86,7 @@ static std::int64_t borrow(const void *allocator, int change) { return Block::cu
 static bool may_borrow(void *container) { return Block::current().may_borrow(container); }
 static void after_destruction(const void *element, std::size_t len) { Block::current().after_destruction(element, len); }
 static void before_move(const void *to, const void *from, Moved what) { Block::current().before_container_move(to, from, what); }
+static void before_following_ptr() {}
 static void reject(const char *why) { Block::current().reject(why); }
 
 static void *watch(void *outgoing, std::size_t len) {
@@ -116,6 +118,7 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_set_root", inside::set_root},
       {"holdfast_plain_restart_on_change", inside::restart_on_change},
       {"holdfast_plain_set_name", inside::set_name},
+      {"holdfast_plain_before_following_ptr", inside::before_following_ptr},
       {"holdfast_plain_add", inside::add},
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},

@@ -7,10 +7,10 @@
 #include <cstddef>
 #include <cstring>
 #include <forward_list>
-#include <holdfast/pages.hpp>
 
 #include "guard.hpp"
 #include "own_heap.hpp"
+#include "pages.hpp"
 
 namespace holdfast::plain {
 

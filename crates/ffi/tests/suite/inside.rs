@@ -90,12 +90,12 @@ fn a_debug_build_refuses_overruns_and_writes_to_freed_blocks() {
         shell(&cluster, &format!("{setting} ./overruns cluster.toml"))
     };
     let by_address = "plain memset\nfreed\nplain freed\n";
-    let all = format!("index\nborrow\nplain index\nplain struct\n{by_address}");
+    let all = format!("store\nborrow\nplain index\nplain struct\n{by_address}");
     assert_eq!(refused("g++ -fchecking", ""), all);
     assert_eq!(refused("clang++ -std=c++17", ""), all);
     assert_eq!(refused("g++", "HOLDFAST_CHECK=0"), "");
     assert_eq!(refused("g++ -O2", ""), "");
-    assert_eq!(refused("g++ -O2", "HOLDFAST_CHECK=1"), by_address);
+    assert_eq!(refused("g++ -O2", "HOLDFAST_CHECK=1"), format!("store\n{by_address}"));
 }
 
 #[test]

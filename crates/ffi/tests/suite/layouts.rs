@@ -247,12 +247,20 @@ fn a_type_whose_layout_cannot_be_seen_stops_the_build() {
 }
 
 #[test]
-fn a_write_into_a_temporary_copy_of_an_optional_stops_the_build() {
+fn following_a_ptr_without_plain_pointers_stops_the_build() {
     let cluster = Cluster::start(1, 1);
-    let declarations = "struct Job { long amount; }; Ptr<std::optional<Job>> slots;";
-    assert_eq!(complaints(&cluster, declarations, "slots[0] = Job{slots[1]->amount}"), ["", ""]);
-    for complaint in complaints(&cluster, declarations, "slots[1]->amount = 5") {
-        assert!(complaint.contains("read-only") || complaint.contains("a const value"), "{complaint}");
+    let declarations = "struct Job { long amount; }; Ptr<Job> job; Ptr<void> any;";
+    assert_eq!(complaints(&cluster, declarations, "section.store(job + 1, section.load(job))"), ["", ""]);
+    for leftover in [
+        "job->amount = 5",
+        "*job = Job{}",
+        "job[1].amount = 5",
+        "job.borrow(2)",
+        "std::fill_n(job, 2, Job{})",
+    ] {
+        for complaint in complaints(&cluster, declarations, leftover) {
+            assert!(complaint.contains("write section.load(p), section.store(p, value)"), "{complaint}");
+        }
     }
 }
 
@@ -270,12 +278,9 @@ fn a_pair_is_a_key_unless_it_has_padding() {
 }
 
 /// Every way to save a `Job`, given one as `job` and a `Ptr` to one as `to`.
-const SAVES: [&str; 9] = [
+const SAVES: [&str; 6] = [
     "section.make(job)",
     "section.store(to, job)",
-    "*to = job",
-    "to.operator->()",
-    "to.borrow(2)",
     "Array<Job>().set(section, 0, job)",
     "Queue<Job>().push(section, 0, job)",
     "Map<int, Job>().insert(section, 0, job)",
@@ -305,7 +310,7 @@ fn a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection() {
     let cluster = Cluster::start(1, 1);
     assert_eq!(
         count_refusals(&cluster, &SAVES.map(|save| ("struct Job { const char *name; }", save))),
-        [9, 9]
+        [6, 6]
     );
     let hiding = [
         "struct Job { long id; const char *names[2][3]; }",
@@ -332,6 +337,6 @@ fn a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection() {
         "union Job { long id; double weight; HOLDFAST_FIELDS(Job, id, weight); }",
         "struct Job { Own own[2]; Raw raw; }",
     ];
-    let every_save = SAVES[..8].join(";");
+    let every_save = SAVES[..5].join(";");
     assert_eq!(count_refusals(&cluster, &harmless.map(|job| (job, every_save.as_str()))), [0, 0]);
 }

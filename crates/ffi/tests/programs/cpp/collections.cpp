@@ -38,7 +38,7 @@ static void reads_what_rust_wrote() {
     CHECK(depot.exact.reprioritize(section, 500, parcel(7), 0) && depot.exact.remove(section, 0, parcel(7)));
     std::vector<bool> seen(PARCELS);
     for (std::uint32_t label = 0; label < PARCELS; ++label) {
-      CHECK(is(depot.parcels.get(section, label), label) && is(*depot.parcels.at(section, label), label));
+      CHECK(is(depot.parcels.get(section, label), label) && is(section.load(depot.parcels.at(section, label)), label));
       CHECK(is(depot.by_label.remove(section, label).value(), label) && !depot.by_label.get(section, label));
       CHECK(is(depot.by_name.get(section, name_of(label)).value(), label));
       CHECK(depot.exact.peek(section).value().first == label + 1);

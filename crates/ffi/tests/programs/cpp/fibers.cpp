@@ -1,6 +1,5 @@
 // Sections that take turns on one thread.
 #include <malloc.h>
-#include <time.h>
 #include <ucontext.h>
 
 #include <coroutine>
@@ -13,9 +12,7 @@
 using holdfast::Ptr;
 using holdfast::Section;
 
-struct Account {
-  long balance;
-};
+static void add(Section &section, Ptr<long> account, long amount) { section.store(account, section.load(account) + amount); }
 
 // The thread's own stack is the first.
 constexpr int fiber_count = 3;
@@ -47,21 +44,20 @@ static void finish_fibers() {
 }
 
 static void transfer() {
-  const Ptr<Account> from(fresh(HF_PAGE_SIZE)), to = from + 100;
+  const Ptr<long> from(fresh(HF_PAGE_SIZE)), to = from + 100;
   bool loses = turns() % 2;
-  const auto body = [&](Section &) {
-    from->balance -= 10;
+  const auto body = [&](Section &section) {
+    add(section, from, -10);
     yield();
-    CHECK(ours().run_read_only([=](Section &) { return yield(), from->balance; }) == 0);
+    CHECK(ours().run_read_only([=](Section &reader) { return yield(), reader.load(from); }) == 0);
     if (std::exchange(loses, false)) poke((from + 1).addr(), 1);
-    *to.field(&Account::balance) += 10;
+    add(section, to, 10);
   };
   yield();
   if (loses || turns() % 2) {
     ours().run(body);
   } else {
     Section section(ours());
-    const holdfast::Using scope(section);
     body(section), section.commit();
   }
   CHECK(peek(from.addr()) == -10 && peek(to.addr()) == 10);
@@ -73,96 +69,38 @@ static void fibers_keep_their_sections_apart() {
   char within_threads[sizeof stacks_apart];
   work = transfer;
   for (int round = 0; round < 60; ++round) start_fibers(round % 2 ? within_threads : stacks_apart), transfer(), finish_fibers();
-  THROWS(holdfast::Invalid, Ptr<Account>(HF_SPACE_BASE)->balance = 1);
 }
 
 // As a generator does.
-static void a_fiber_with_no_section_uses_its_threads() {
-  const Ptr<Account> account(fresh(8));
-  ours().run([=](Section &) {
-    work = [=] { ++account->balance; };
+static void a_fiber_may_use_its_threads_section() {
+  const Ptr<long> account(fresh(8));
+  ours().run([=](Section &section) {
+    work = [&] { add(section, account, 1); };
     start_fibers(stacks_apart), finish_fibers();
-    work = [=] { CHECK(account->balance == 0); };
-    ours().run_read_only([](Section &) { start_fibers(stacks_apart), finish_fibers(); });
   });
   CHECK(peek(account.addr()) == fiber_count - 1);
 }
 
-static Ptr<Account> roaming;
-static long deposited;
+static Ptr<long> roaming;
 
-__attribute__((always_inline)) inline void deposit_and_leave() {
-  {
-    Section section(ours());
-    const holdfast::Using scope(section);
-    roaming->balance += 10;
-    if (hf_commit(section.handle()) == HF_OK) deposited += 10;
-  }
+static void deposit_on_two_threads() {
+  Section section(ours());
+  add(section, roaming, 10);
+  swapcontext(&fibers[1], &fibers[0]);
+  add(section, roaming, 10);
+  section.commit();
   swapcontext(&fibers[1], &fibers[0]);
 }
 
-static void a_fiber_may_change_threads_between_its_sections() {
-  roaming = Ptr<Account>(fresh(HF_PAGE_SIZE));
-  const auto deposit_twice = [] { deposit_and_leave(), deposit_and_leave(); };
+static void a_fiber_may_change_threads_within_its_section() {
+  roaming = Ptr<long>(fresh(HF_PAGE_SIZE));
   start_fibers(stacks_apart);
-  makecontext(&fibers[1], deposit_twice, 0);
+  makecontext(&fibers[1], deposit_on_two_threads, 0);
   const auto resume = [] { swapcontext(&fibers[0], &fibers[1]); };
   resume();
-  Section dropped(ours());
-  const holdfast::Using scope(dropped);
+  const Section dropped(ours());
   std::thread(resume).join();
-  CHECK(peek(roaming.addr()) == deposited);
-}
-
-struct Kept {
-  Section section{ours()};
-  const holdfast::Using scope{section};
-};
-
-__attribute__((noinline)) static std::unique_ptr<Kept> begin_far_down(int levels = 4) {
-  volatile char frame[8192];
-  frame[0] = 0;
-  auto kept = levels ? begin_far_down(levels - 1) : std::make_unique<Kept>();
-  return (void)+frame[0], std::move(kept);
-}
-
-static void a_kept_scope_is_its_fibers() {
-  work = [] {
-    const Ptr<Account> account(fresh(8));
-    const auto kept = begin_far_down();
-    yield();
-    account->balance = 10;
-    CHECK(kept->section.load(account).balance == 10);
-  };
-  for (int round = 0; round < 10; ++round) start_fibers(stacks_apart), yield(), finish_fibers();
-}
-
-// They lie on the heap, and their maker has returned, just as with a suspended coroutine.
-static void the_newer_of_two_kept_scopes_wins() {
-  const Ptr<Account> account(fresh(8));
-  std::unique_ptr<Kept> both[2];
-  for (auto &kept : both) kept = begin_far_down();
-  account->balance = 10;
-  both[1].reset();
-  CHECK(account->balance == 0);
-}
-
-static void a_body_may_copy_a_fibers_stack_back_into_its_callers_frame() {
-  char within_threads[sizeof stacks_apart];
-  work = [] {
-    Section section(ours());
-    const holdfast::Using scope(section);
-    swapcontext(&fibers[1], &fibers[0]);
-  };
-  start_fibers(within_threads);
-  is_done[2] = true, running = 1;
-  swapcontext(&fibers[0], &fibers[1]);
-  std::memcpy(stacks_apart, within_threads, MIB);
-  std::memset(within_threads, 0, MIB);
-  const Ptr<Account> account(fresh(8));
-  ours().run([&](Section &) { std::memcpy(within_threads, stacks_apart, MIB), account->balance = 10; });
-  CHECK(peek(account.addr()) == 10);
-  swapcontext(&fibers[0], &fibers[1]);
+  CHECK(peek(roaming.addr()) == 20);
 }
 
 // As from a JIT, or from C that was compiled with -fno-asynchronous-unwind-tables.
@@ -181,134 +119,58 @@ static void beyond_the_walk(const std::function<void()> &callback) {
   call_without_table([](const void *it) { (*static_cast<const std::function<void()> *>(it))(); }, &callback);
 }
 
-static void check_scope_is(Section &section) {
-  const Ptr<Account> account(fresh(8));
-  account->balance = 10;
-  CHECK(section.load(account).balance == 10);
+static void keep_two_sections() {
+  const Ptr<long> account(fresh(HF_PAGE_SIZE));
+  Section outer(ours());
+  std::unique_ptr<Section> inner;
+  beyond_the_walk([&] { inner = std::make_unique<Section>(ours()); });
+  yield(), add(outer, account, 1);
+  yield(), add(*inner, account, 10);
+  yield();
+  CHECK(outer.load(account) == 1 && inner->load(account) == 10);
 }
 
-// Makes every order of frames with no table, scopes in frames, and scopes on the heap.
-static void nest(int levels, Section *newest) {
-  if (newest) check_scope_is(*newest);
-  if (levels == 0) return;
-  beyond_the_walk([=] { nest(levels - 1, newest); });
-  {
-    Kept in_frame;
-    nest(levels - 1, &in_frame.section);
-  }
-  std::unique_ptr<Kept> kept = begin_far_down();
-  nest(levels - 1, &kept->section);
-  kept.reset();
-  beyond_the_walk([&] { kept = begin_far_down(); });
-  nest(levels - 1, &kept->section);
-}
-
-static void a_frame_with_no_unwind_table_hides_no_scope() { nest(4, nullptr); }
-
-// Their walks stop short, and their stacks lie in the thread's.
-static void nor_does_it_join_two_fibers() {
+static void frames_with_no_unwind_table_mix_up_no_sections() {
   char within_threads[sizeof stacks_apart];
-  const auto nest_two = [] {
-    Kept outer;
-    yield(), check_scope_is(outer.section);
-    {
-      Kept inner;
-      yield(), check_scope_is(inner.section);
-    }
-    yield(), check_scope_is(outer.section);
+  work = [] { beyond_the_walk(keep_two_sections); };
+  for (int round = 0; round < 30; ++round) start_fibers(round % 2 ? within_threads : stacks_apart), finish_fibers();
+}
+
+// Each saves the stack when it yields, as those of libco do, so their sections lie at the same address.
+static void fibers_may_share_a_stack() {
+  static Ptr<long> accounts;
+  accounts = Ptr<long>(fresh(HF_PAGE_SIZE));
+  const auto deposit = [] {
+    const int own = running;
+    Section section(ours());
+    add(section, accounts + 8 * own, own);
+    swapcontext(&fibers[own], &fibers[0]);
+    add(section, accounts + 8 * own, 10);
+    section.commit();
+    swapcontext(&fibers[own], &fibers[0]);
   };
-  work = [=] { beyond_the_walk(nest_two); };
-  for (int round = 0; round < 30; ++round) start_fibers(within_threads), work(), finish_fibers();
-}
-
-static void nor_does_it_hide_one_on_a_fiber() {
-  work = [] {
-    Kept outer;
-    std::unique_ptr<Kept> inner;
-    beyond_the_walk([&] { inner = begin_far_down(); });
-    check_scope_is(inner->section);
-  };
-  start_fibers(stacks_apart), is_done[2] = true, finish_fibers();
-}
-
-// The function's frame looks like a Boost fiber's first, so it must not return.
-extern "C" void start_as_boost_does(void (*)());
-asm(R"(.pushsection .text
-.globl start_as_boost_does
-start_as_boost_does:
-  push %rax
-  lea 1f(%rip), %rax
-  push %rax
-  jmp *%rdi
-1:
-  xor %rdi, %rdi
-  call _exit@PLT
-  hlt
-.popsection)");
-
-static void keep_one_on_the_heap() {
-  const auto kept = begin_far_down();
-  yield(), check_scope_is(kept->section);
-}
-
-static void keep_them_on_stacks_within_the_threads() {
-  char within_threads[sizeof stacks_apart];
-  for (int round = 0; round < 30; ++round) start_fibers(within_threads), finish_fibers();
-}
-
-static void boosts_fibers_may_lie_within_their_thread() {
-  work = [] { start_as_boost_does([] { keep_one_on_the_heap(), is_done[running] = true, yield(); }); };
-  keep_them_on_stacks_within_the_threads();
-}
-
-static void so_may_others_whose_start_is_unknown() {
-  work = [] { beyond_the_walk(keep_one_on_the_heap); };
-  keep_them_on_stacks_within_the_threads();
-}
-
-// Calls `at_bottom` below so many frames, with a scope in every `step`th.
-__attribute__((noinline)) static void descend(Section &section, int levels, int step, const std::function<void()> &at_bottom) {
-  if (levels == 0) return at_bottom();
-  if (levels % step == 0) {
-    const holdfast::Using scope(section);
-    descend(section, levels - 1, step, at_bottom);
-  } else {
-    descend(section, levels - 1, step, at_bottom);
+  std::vector<char> saved[fiber_count];
+  for (running = 1; running < fiber_count; ++running) {
+    CHECK(getcontext(&fibers[running]) == 0);
+    fibers[running].uc_stack = {stacks_apart, 0, MIB};
+    makecontext(&fibers[running], deposit, 0);
+    swapcontext(&fibers[0], &fibers[running]);
+    saved[running].assign(stacks_apart, stacks_apart + MIB);
   }
-  asm volatile("");
+  for (int nth = 1; nth < fiber_count; ++nth) {
+    std::copy(saved[nth].begin(), saved[nth].end(), stacks_apart);
+    swapcontext(&fibers[0], &fibers[nth]);
+    CHECK(peek((accounts + 8 * nth).addr()) == 10 + nth);
+  }
 }
 
-// The least of many, in this thread's CPU time.
-static double seconds_for_a_scope(int levels, int step) {
-  const auto now = [] {
-    timespec time;
-    CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
-    return time.tv_sec + time.tv_nsec / 1e9;
-  };
-  Section section(ours());
-  double least = 1e9;
-  descend(section, levels, step, [&] {
-    for (int round = 0; round < 100; ++round) {
-      const double start = now();
-      for (int nth = 0; nth < 5; ++nth) const holdfast::Using scope(section);
-      least = std::min(least, now() - start);
-    }
-  });
-  return least;
+static std::size_t heap_in_use_below(int levels) {
+  return levels == 0 ? mallinfo2().uordblks : ours().run_read_only([=](Section &) { return heap_in_use_below(levels - 1); });
 }
 
-static void a_scope_searches_its_stack_once() {
-  const double within_one = seconds_for_a_scope(4000, 4000), within_many = seconds_for_a_scope(4000, 1);
-  CHECK(within_many < 4 * within_one);
-}
-
-static void nested_scopes_take_memory_in_proportion() {
-  Section section(ours());
-  const std::size_t before = mallinfo2().uordblks;
-  descend(section, 1500, 1, [=] {
-    const bool is_in_proportion = mallinfo2().uordblks < before + 1500 * 4096;
-    CHECK(is_in_proportion);
-  });
+static void nested_sections_take_memory_in_proportion() {
+  const std::size_t at_top = heap_in_use_below(1), for_few = heap_in_use_below(150) - at_top, for_many = heap_in_use_below(1500) - at_top;
+  CHECK(for_many < 12 * for_few);
 }
 
 // Boost throws these in a suspended fiber that is being destroyed.
@@ -321,11 +183,12 @@ struct forced_unwind {};
 
 template <class Thrown>
 static void check_tries_after_a_stale_read(bool runs_again) {
-  const Ptr<Account> account(fresh(HF_PAGE_SIZE));
+  const Ptr<long> account(fresh(HF_PAGE_SIZE));
   int tries = 0;
   // The pointer keeps the call in this thread.
-  const auto body = [account, count = &tries](Section &) {
-    const long balance = account->balance++;
+  const auto body = [account, count = &tries](Section &section) {
+    const long balance = section.load(account);
+    section.store(account, balance + 1);
     if (++*count == 1) std::thread([=] { poke(account.addr(), balance + 100); }).join();
     throw Thrown();
   };
@@ -334,7 +197,7 @@ static void check_tries_after_a_stale_read(bool runs_again) {
   tries = 0;
   THROWS(Thrown, ours().call(account, body));
   CHECK((tries > 1) == runs_again);
-  ours().run([=](Section &) { CHECK(account->balance == 200); });
+  CHECK(peek(account.addr()) == 200);
 }
 
 static void a_fiber_that_is_being_destroyed_runs_no_further_try() {
@@ -355,23 +218,19 @@ struct Task {
   std::coroutine_handle<> resume;
 };
 
-static Task deposit(Ptr<Account> account) {
+static Task deposit(Ptr<long> account) {
   Section section(ours());
-  const holdfast::Using scope(section);
   co_await std::suspend_always();
-  account->balance = 10;
+  section.store(account, 10);
   section.commit();
   const bool is_in_own_section = peek(account.addr()) == 10;
   CHECK(is_in_own_section);
 }
 
-static void so_do_coroutines() {
-  for (const Task &task : {deposit(Ptr<Account>(fresh(64))), deposit(Ptr<Account>(fresh(64)))}) task.resume();
+static void coroutines_keep_their_sections_apart() {
+  for (const Task &task : {deposit(Ptr<long>(fresh(64))), deposit(Ptr<long>(fresh(64)))}) task.resume();
 }
 
-MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_with_no_section_uses_its_threads), CASE(so_do_coroutines),
-     CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(a_scope_searches_its_stack_once),
-     CASE(a_body_may_copy_a_fibers_stack_back_into_its_callers_frame),
-     CASE(nor_does_it_hide_one_on_a_fiber), CASE(boosts_fibers_may_lie_within_their_thread), CASE(so_may_others_whose_start_is_unknown),
-     CASE(nested_scopes_take_memory_in_proportion), CASE(a_frame_with_no_unwind_table_hides_no_scope), CASE(nor_does_it_join_two_fibers),
-     CASE(a_fiber_may_change_threads_between_its_sections), CASE(the_newer_of_two_kept_scopes_wins), CASE(a_kept_scope_is_its_fibers))
+MAIN(CASE(fibers_keep_their_sections_apart), CASE(a_fiber_may_use_its_threads_section), CASE(a_fiber_may_change_threads_within_its_section),
+     CASE(frames_with_no_unwind_table_mix_up_no_sections), CASE(fibers_may_share_a_stack), CASE(nested_sections_take_memory_in_proportion),
+     CASE(a_fiber_that_is_being_destroyed_runs_no_further_try), CASE(coroutines_keep_their_sections_apart))

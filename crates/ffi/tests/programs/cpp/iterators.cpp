@@ -1,15 +1,17 @@
-// holdfast::Ptr as an iterator. Most cases do the same to a local array, and compare.
-#include <holdfast/collections.hpp>
+// holdfast::Ptr as an iterator, in plain sections. Most cases do the same to a local array, and compare.
+#include <holdfast/plain.hpp>
 #include <numeric>
 #include <random>
 
 #include "check.hpp"
 
+namespace plain = holdfast::plain;
+using holdfast::Mode;
 using holdfast::Ptr;
 using holdfast::Section;
 
 #if __cplusplus >= 202002L
-static_assert(std::random_access_iterator<Ptr<long>>);
+static_assert(std::random_access_iterator<Ptr<long>> && std::sortable<Ptr<long>>);
 #endif
 
 constexpr int count = 300;
@@ -19,13 +21,11 @@ static void check_against_local(Make make, Work work) {
   std::minstd_rand random(1);
   std::vector<decltype(make(0))> local;
   for (int nth = 0; nth < count; ++nth) local.push_back(make(static_cast<int>(random() % 100)));
-  const auto shared = ours().run([&](Section &section) {
-    const auto made = section.alloc<decltype(make(0))>(count);
-    CHECK(std::copy(local.begin(), local.end(), made) - made == count);
-    return made;
-  });
-  CHECK(ours().run([&](Section &) { return work(shared, shared + count); }) == work(local.data(), local.data() + count));
-  CHECK(ours().run_read_only([&](Section &) { return decltype(local)(shared, shared + count); }) == local);
+  const auto shared = ours().run([](Section &section) { return section.alloc<decltype(make(0))>(count); });
+  plain::use(ours());
+  CHECK(plain::atomically([&] { return std::copy(local.begin(), local.end(), shared); }) - shared == count);
+  CHECK(plain::atomically([&] { return work(shared, shared + count); }) == work(local.data(), local.data() + count));
+  CHECK(plain::atomically([&] { return decltype(local)(shared, shared + count); }, Mode::read_only) == local);
 }
 
 static long number(int seed) { return seed; }
@@ -34,8 +34,7 @@ static void it_moves_and_compares_as_a_pointer_does() {
   check_against_local(number, [](auto first, auto last) {
     auto at = first;
     const std::vector<long> seen{*++at, *at++, *at, *--at, *at--, *(at += 7), *(at -= 2), at[-1], *(2 + at), *(last - 1), first - at};
-    CHECK(first < at && at > first && at <= at && at >= at && !(last <= at));
-    return seen;
+    return std::pair(seen, first < at && at > first && at <= at && at >= at && !(last <= at));
   });
 }
 
@@ -63,9 +62,9 @@ static void the_standard_algorithms_work() {
     std::sort(first, last, [](const Value &a, const Value &b) { return b < a; });
     std::sort(std::make_reverse_iterator(last), std::make_reverse_iterator(first + 200));
     std::reverse(first, last - 9);
+    std::stable_sort(first + 20, last);
     std::sort(first, last);
-    CHECK(std::is_sorted(first, last));
-    return std::tuple(std::lower_bound(first, last, wanted) - first, std::count(first, last, wanted), std::max_element(first, last) - first);
+    return std::tuple(std::is_sorted(first, last), std::lower_bound(first, last, wanted) - first, std::count(first, last, wanted), std::max_element(first, last) - first);
   };
   check_against_local(number, work);
   check_against_local([](int seed) { return Stop{seed / 3, seed}; }, work);
@@ -75,53 +74,31 @@ static void the_standard_algorithms_work() {
 
 static void borrowed_objects_are_an_ordinary_array() {
   const Ptr<Stop> stops(fresh(count * sizeof(Stop)));
-  ours().run([&](Section &) {
-    (stops + 1)->town = 5;
+  plain::use(ours());
+  plain::atomically([&] {
+    stops[1].town = 5;
     Stop *const all = stops.borrow(count);
     for (int nth = 0; nth < count; ++nth) all[nth].due = count - nth;
     std::sort(all, all + count, [](const auto &a, const auto &b) { return a.due < b.due; });
-    CHECK((stops[count - 2] == Stop{count - 1, 5}));
     stops[0] = Stop{1, 9};
     all[2].town = all[0].town;
   });
-  CHECK((ours().run_read_only([&](Section &) { return stops.borrow(count)[2]; }) == Stop{3, 9}));
-  THROWS(holdfast::Invalid, ours().run([&](Section &) { stops.borrow(SIZE_MAX / 2); }));
+  const auto both = [&] { return std::pair(stops.borrow(count)[2], stops[count - 2]); };
+  CHECK(plain::atomically(both, Mode::read_only) == std::pair(Stop{3, 9}, Stop{count - 1, 5}));
+  THROWS(holdfast::Invalid, plain::atomically([&] { stops.borrow(SIZE_MAX / 2); }));
 }
 
 static void a_ptr_leads_through_a_ptr() {
-  ours().run([](Section &section) {
-    const auto table = section.alloc<Ptr<Stop>>(2);
-    table[1] = section.alloc<Stop>(2);
+  const Ptr<Ptr<Stop>> table(fresh(16));
+  const Ptr<Stop> stops(fresh(2 * sizeof(Stop)));
+  plain::use(ours());
+  plain::atomically([=] {
+    table[1] = stops;
     ++table[1];
     table[1]->town = 4;
-    CHECK(table[0] == nullptr && table[1] != table[0] && section.load(section.load(table + 1)).town == 4);
   });
-}
-
-static void pairs_can_be_stored() {
-  using Leg = std::pair<int, long>;
-  struct Trip {
-    Leg legs[2];
-    holdfast::Array<Leg> array;
-    holdfast::Map<int, Leg> map;
-    holdfast::Queue<Leg> queue;
-  };
-  const Leg leg(1, 2);
-  ours().run([&](Section &section) {
-    const Ptr<Trip> trip = section.make(
-        Trip{{leg}, holdfast::Array<Leg>::create(section, 1), holdfast::Map<int, Leg>::create(section), holdfast::Queue<Leg>::create(section)});
-    trip->legs[1] = leg;
-    trip->array.set(section, 0, leg);
-    trip->map.insert(section, 0, leg);
-    trip->queue.push(section, 0, leg);
-    section.set_root("trip", trip);
-  });
-  ours().run([&](Section &section) {
-    const Trip trip = *section.root<Trip>("trip");
-    CHECK(trip.legs[0] == leg && trip.legs[1] == leg && trip.array.get(section, 0) == leg);
-    CHECK(trip.map.get(section, 0) == leg && trip.queue.pop(section)->second == leg);
-  });
+  ours().run([=](Section &section) { CHECK(!section.load(table) && section.load(table + 1) == stops + 1 && section.load(stops + 1).town == 4); });
 }
 
 MAIN(CASE(it_moves_and_compares_as_a_pointer_does), CASE(what_it_points_to_changes_as_a_variable_does), CASE(the_standard_algorithms_work),
-     CASE(borrowed_objects_are_an_ordinary_array), CASE(a_ptr_leads_through_a_ptr), CASE(pairs_can_be_stored))
+     CASE(borrowed_objects_are_an_ordinary_array), CASE(a_ptr_leads_through_a_ptr))

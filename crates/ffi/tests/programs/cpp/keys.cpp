@@ -29,6 +29,6 @@ int main() {
   hf_detach(reader);
 
   holdfast::Space viewer("reader.toml");
-  check_denied("key is read-only", [&] { viewer.run([](holdfast::Section &it) { *it.root<int64_t>("count") = 8; }); });
-  CHECK(viewer.run([](holdfast::Section &it) { return int64_t(*it.root<int64_t>("count")); }) == 7);
+  check_denied("key is read-only", [&] { viewer.run([](holdfast::Section &it) { it.store(it.root<int64_t>("count"), 8); }); });
+  CHECK(viewer.run([](holdfast::Section &it) { return it.load(it.root<int64_t>("count")); }) == 7);
 }

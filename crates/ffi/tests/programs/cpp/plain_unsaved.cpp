@@ -35,11 +35,6 @@ static void a_block_in_another_kind_of_section() {
   CHECK(ours().run([](holdfast::Section &) { return deposits_are_refused(); }));
   CHECK(ours().call(at(deposits), [](holdfast::Section &) { return deposits_are_refused(); }));
   OK(hf_run(space, 0, [](hf_section *, void *) { return fresh(8) && deposits_are_refused() ? HF_OK : HF_CANCELLED; }, nullptr));
-  {
-    holdfast::Section section(ours());
-    const holdfast::Using scope(section);
-    CHECK(deposits_are_refused());
-  }
   CHECK(peek(at(deposits)) == 0);
   atomically([] { ++*deposits; });
   CHECK(peek(at(deposits)) == 1);

@@ -124,7 +124,8 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
     return *std::adjacent_find(blocks.begin(), blocks.end(), [](auto one, auto next) { return one + 2 == next; });
   });
   try {
-    ours().run([=](holdfast::Section &) { std::fill_n(mine, 3, 1); });
+    plain::use(ours());
+    atomically([=] { std::fill_n(mine, 3, 1); });
   } catch (const holdfast::Invalid &) {
   }
   const bool has_overrun = peek((mine + 2).addr()) == 1;

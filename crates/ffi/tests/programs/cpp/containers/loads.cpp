@@ -78,12 +78,12 @@ static void small_loads() {
 
   const Ptr<Link> head = ours().load([](Section &section) {
     Ptr<Link> head;
-    for (long number = 0; number < 1000; ++number) (head = section.make(Link{number, head}))->number += 1;
+    for (long number = 0; number < 1000; ++number) section.add((head = section.make(Link{number, head})).field(&Link::number), 1);
     return head;
   });
   CHECK(500'500 == ours().run([&](Section &section) {
     long sum = 0;
-    for (Ptr<Link> link = head; link; section.free(std::exchange(link, Link(*link).next))) sum += link->number;
+    for (Ptr<Link> link = head; link; section.free(std::exchange(link, section.load(link).next))) sum += section.load(link).number;
     return sum;
   }));
 }
@@ -100,7 +100,7 @@ static void snapshots() {
   poke(pointer.addr(), 1);
   const holdfast::Snapshot view = ours().snapshot(5min);
   const auto read_in_all_ways = [&] {
-    const auto by_pointer = [&](Section &) -> long { return *pointer; };
+    const auto by_pointer = [&](Section &section) { return section.load(pointer); };
     const auto plainly = [&] { return *number; };
     return view.run(by_pointer) + atomically(plainly, view) + ours().run(by_pointer, holdfast::recent(5min)) + atomically(plainly, holdfast::recent(5min));
   };

@@ -12,8 +12,8 @@ int main(int, char **argv) {
   const holdfast::Space space(argv[1]);
   shipment = space.run([](holdfast::Section &section) { return section.make(Shipment{7}); });
   asm volatile("" : : "r"(&shipment) : "memory");
-  space.run([](holdfast::Section &) {
-    shipment->id = 8;
+  space.run([](holdfast::Section &section) {
+    section.store(shipment, {8});
     std::raise(SIGTRAP);
   });
   // gdb: run

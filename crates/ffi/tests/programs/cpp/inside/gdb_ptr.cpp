@@ -15,8 +15,8 @@ int main(int, char **argv) {
   const holdfast::Space space(argv[1]);
   const Ptr<Shipment> shipment = space.run([](Section &section) {
     const Ptr<Shipment> two = section.alloc<Shipment>(2);
-    two[0] = Shipment{7, 1200, section.make(Shipment{8, 30, nullptr})};
-    two[1] = Shipment{9, 5, nullptr};
+    section.store(two, {7, 1200, section.make(Shipment{8, 30, nullptr})});
+    section.store(two + 1, {9, 5, nullptr});
     return two;
   });
   // gdb: break look
@@ -27,8 +27,8 @@ int main(int, char **argv) {
   // gdb: print *shipment[1].next => outside the space
   look(shipment);
 
-  space.run([=](Section &) {
-    shipment->id = 70;
+  space.run([=](Section &section) {
+    section.store(shipment.field(&Shipment::id), 70);
     // gdb: continue
     // gdb: print shipment->id => = 70
     // gdb: delete

@@ -33,15 +33,14 @@ int main(int count, char **argv) {
   const auto by_ptr = [&](const char *what, auto body) { report(what, [&] { space.run(body); }); };
   const auto plainly = [&](const char *what, auto body) { report(what, [&] { plain::atomically(body); }); };
 
-  by_ptr("fine", [=](Section &) { mine[count - 1] = 1, (mine + count)[-count] = 2; });
-  by_ptr("fine, two borrowed", [=](Section &) { mine.borrow(count)[count - 1] = -1, *(mine + count).borrow(1) = -1; });
+  by_ptr("fine", [=](Section &section) { section.store(mine + (count - 1), 1), section.store(mine + count, 2); });
   plainly("fine, plain", [=] { raw[count - 1] = 3, end[-count] = 4; });
-  by_ptr("index", [=](Section &) { mine[count] = 5; });
-  by_ptr("borrow", [=](Section &) { mine.borrow(count + 1)[count] = 6; });
+  by_ptr("store", [=](Section &section) { section.store(Ptr<Two>((mine + (count - 1)).addr()), {5, 5}); });
+  plainly("borrow", [=] { mine.borrow(count + 1)[count] = 6; });
   plainly("plain index", [=] { raw[count] = 7; });
   plainly("plain struct", [=] { reinterpret_cast<Two *>(raw)[count - 1] = *reinterpret_cast<Two *>(raw); });
   plainly("plain memset", [=] { std::memset(raw, 8, count * sizeof(long) + 1); });
   by_ptr("fine, free", [=](Section &section) { section.free(mine); });
-  by_ptr("freed", [=](Section &) { *mine = 9; });
+  by_ptr("freed", [=](Section &section) { section.store(mine, 9); });
   plainly("plain freed", [=] { *raw = 10; });
 }

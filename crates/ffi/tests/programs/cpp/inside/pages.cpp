@@ -1,4 +1,4 @@
-// What the tables of pages behind `->`, plain loads and the undo log must not get wrong.
+// What the tables of pages behind plain loads and the undo log must not get wrong.
 #include <holdfast/collections.hpp>
 #include <holdfast/plain.hpp>
 #include <numeric>
@@ -19,7 +19,7 @@ constexpr long count = 10'000;
 Ptr<Triple> triples() {
   return ours().run([](Section &section) {
     const Ptr<Triple> made = section.alloc<Triple>(count);
-    for (long nth = 0; nth < count; ++nth) made[nth] = Triple{nth, 2 * nth, 3 * nth};
+    for (long nth = 0; nth < count; ++nth) section.store(made + nth, {nth, 2 * nth, 3 * nth});
     return made;
   });
 }
@@ -33,40 +33,28 @@ void a_reader_sees_every_object_by_every_way() {
     return sum;
   };
   const long right = 3 * count * (count - 1);
-  CHECK(ours().run_read_only([&](Section &) { return sum(all); }) == right);
+  CHECK(plain::atomically([&] { return sum(all); }, Mode::read_only) == right);
   CHECK(plain::atomically([&] { return sum(reinterpret_cast<Triple *>(all.addr())); }, Mode::read_only) == right);
 }
 
 void a_readers_write_is_refused_and_spoils_no_cached_page() {
   const Ptr<Triple> all = triples();
-  THROWS(Invalid, ours().run_read_only([&](Section &) { (all + 1)->a = all->a + 9; }));
-  CHECK(ours().run_read_only([&](Section &) { return (all + 1)->a; }) == 1);
+  plain::use(ours());
+  THROWS(Invalid, plain::atomically([&] { all[1].a = all->a + 9; }, Mode::read_only));
+  CHECK(plain::atomically([&] { return all[1].a; }, Mode::read_only) == 1);
 }
 
 void no_copy_outlasts_its_try() {
   const Ptr<Triple> all = triples();
   for (const Mode mode : {Mode::read_only, Mode::writing}) {
     Section section(ours(), mode);
-    const Using scope(section);
-    const long old = all->a;
-    CHECK(Triple(*all).a == old);
+    const long old = section.load(all).a;
     poke(all.addr(), old + 1);
     section.retry();
-    CHECK(all->a == old + 1 && Triple(*all).a == old + 1);
+    CHECK(section.load(all).a == old + 1);
     section.commit();
-    THROWS(Invalid, CHECK(all->a < 0));
-    THROWS(Invalid, CHECK(Triple(*all).a < 0));
+    THROWS(Invalid, section.load(all));
   }
-}
-
-void a_reader_that_uses_no_arrow_reads_anew_too() {
-  const Ptr<long> value(fresh(8));
-  Section section(ours(), Mode::read_only);
-  const Using scope(section);
-  CHECK(*value == 0);
-  poke(value.addr(), 7);
-  section.retry();
-  CHECK(*value == 7);
 }
 
 HOLDFAST_PURE void set_meanwhile(hf_addr addr) { poke(addr, 7); }
@@ -86,9 +74,9 @@ void a_new_block_is_zero_where_a_freed_one_was_read() {
   ours().load([](Section &section) {
     const Ptr<Triple> old = section.make(Triple{1, 2, 3});
     section.free(old);
-    [[maybe_unused]] const long unspecified = old->a;
+    section.load(old);
     const Ptr<Triple> made = section.alloc<Triple>();
-    CHECK(made == old && made->a == 0);
+    CHECK(made == old && section.load(made).a == 0);
   });
 }
 
@@ -162,6 +150,6 @@ void random_local_writes_are_all_undone() {
 }  // namespace
 
 MAIN(CASE(a_reader_sees_every_object_by_every_way), CASE(a_readers_write_is_refused_and_spoils_no_cached_page), CASE(no_copy_outlasts_its_try),
-     CASE(a_reader_that_uses_no_arrow_reads_anew_too), CASE(a_plain_reader_that_starts_again_reads_anew),
+     CASE(a_plain_reader_that_starts_again_reads_anew),
      CASE(a_new_block_is_zero_where_a_freed_one_was_read), CASE(a_writer_reads_its_own_changes_of_every_kind),
      CASE(reading_back_a_write_causes_no_conflict), CASE(random_local_writes_are_all_undone))

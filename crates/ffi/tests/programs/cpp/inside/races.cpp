@@ -10,6 +10,12 @@ long unguarded, parcel, step;
 
 namespace {
 
+long increase(Section &section, Ptr<long> word) {
+  const long sum = section.load(word) + 1;
+  section.store(word, sum);
+  return sum;
+}
+
 template <class Work>
 void side_by_side(int count, Work work) {
   std::vector<std::thread> threads;
@@ -24,9 +30,9 @@ void threads_share_data() {
     for (int nth = 0; nth < 20; ++nth) {
       ours().run([&](Section &section) {
         section.free(section.make(1L));
-        map.insert(section, thread * 100 + nth, ++*counter.borrow(1));
+        map.insert(section, thread * 100 + nth, increase(section, counter));
       });
-      CHECK(ours().run_read_only([&](Section &) { return long(*counter); }) > nth);
+      CHECK(ours().run_read_only([&](Section &section) { return section.load(counter); }) > nth);
     }
   });
   CHECK(peek(counter.addr()) == 80);
@@ -45,7 +51,7 @@ void hand_over(Send send, HasCome has_come) {
 void sections_hand_over_local_data() {
   const Ptr<long> flag(fresh(8));
   const auto queue = ours().run([](Section &section) { return Queue<long>::create(section); });
-  hand_over([&](Section &) { *flag = 1; }, [&](Section &) { return *flag == 1; });
+  hand_over([&](Section &section) { section.store(flag, 1); }, [&](Section &section) { return section.load(flag) == 1; });
   hand_over([&](Section &section) { queue.push(section, 1, 1); }, [&](Section &section) { return queue.pop(section).has_value(); });
 }
 
@@ -80,9 +86,9 @@ void a_race_beside_sections() {
   std::atomic<int> turn{0};
   side_by_side(2, [&](int thread) {
     while (turn.load(std::memory_order_relaxed) < thread) std::this_thread::yield();
-    space.run([&](Section &) { lines[8 * thread] += 1; });
+    space.run([&](Section &section) { increase(section, lines + 8 * thread); });
     ++unguarded;
-    space.run([&](Section &) { lines[8 * thread] += 1; });
+    space.run([&](Section &section) { increase(section, lines + 8 * thread); });
     turn.fetch_add(1, std::memory_order_relaxed);
   });
 }

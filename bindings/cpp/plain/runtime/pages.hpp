@@ -1,20 +1,13 @@
-// A part of holdfast.hpp and of the runtime for plain pointers: finding a try's pages without a call into the library.
-#ifndef HOLDFAST_PAGES_HPP
-#define HOLDFAST_PAGES_HPP
+// Finding a try's pages without a call into the library.
+#pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
-
-#include "../holdfast.h"
-#include "own_heap.hpp"
+#include <holdfast.hpp>
 
 namespace holdfast::detail {
-
-struct Span {
-  hf_addr start, end;
-};
 
 constexpr bool is_in_one_page(hf_addr addr, std::size_t len) { return len <= HF_PAGE_SIZE && addr % HF_PAGE_SIZE <= HF_PAGE_SIZE - len; }
 
@@ -25,10 +18,6 @@ class ByteSet {
   static bool is_in_one_word(std::size_t from, std::size_t len) noexcept { return len <= 64 && from % 64 <= 64 - len; }
   static std::uint64_t bits(std::size_t from, std::size_t len) noexcept { return (len >= 64 ? UINT64_MAX : (std::uint64_t{1} << len) - 1) << from % 64; }
   std::uint64_t &word(std::size_t from) noexcept { return words_[from / 64]; }
-
-  bool has_all(std::size_t from, std::size_t len) const noexcept {
-    return is_in_one_word(from, len) ? (~words_[from / 64] & bits(from, len)) == 0 : first(false, from, from + len) == from + len;
-  }
 
   bool has_any(std::size_t from, std::size_t len) const noexcept {
     return is_in_one_word(from, len) ? (words_[from / 64] & bits(from, len)) != 0 : first(true, from, from + len) < from + len;
@@ -166,5 +155,3 @@ class BorrowedPages {
 };
 
 }  // namespace holdfast::detail
-
-#endif
