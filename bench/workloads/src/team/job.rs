@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytemuck::{Pod, Zeroable};
@@ -87,7 +87,14 @@ impl Job<'_> {
             self.finish(index, &work(index)?)?;
             self.done().map(|done| bar.set_position(done))
         };
+        let began = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
         self.do_missing(part, perform)?;
+        if part.count > 1 {
+            // `bench/phases` reads this line.
+            let ended = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+            let line = format!("{label} this part's share from unix time {began:.3} to {ended:.3}\n");
+            holdfast_transport::log::write(line.as_bytes());
+        }
         let (mut seen, mut since) = (0, Instant::now());
         while seen < self.tasks {
             let done = self.done()?;
