@@ -6,6 +6,25 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ([listed here](decisions/simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../bench/workloads.md).
 The work was done by language models. Where an entry speaks of a tester, a reader or someone who wrote none of the code, that is another run of a model.
 
+[decisions/](decisions) has one file for each design, [bugs/](bugs) one for each bug, [runs/](runs) the benchmarks, checks and reviews, and [trials/](trials) the designs that lost, as patches.
+
+## Key decisions
+| decision | status |
+|---|---|
+| [A prepare names a term](decisions/commit-by-term.md), so a section commits in one round and a "no" needs no log. | current |
+| [A fence has a place in the serial order](decisions/fences.md), and [each commit waits for a timestamp of its own](decisions/stamp-at-commit.md). No clock decides what is right. | current |
+| [Each line has a time, and old versions are kept apart](decisions/versions.md), so slow writers and long readers do not hurt each other. | current, but every replica now keeps the versions |
+| [A restarted node never trusts its disk](decisions/restarts.md), and asks its peers. | superseded by the next |
+| [Each start of a node is admitted through the log](decisions/incarnations.md), so old disks and twins cannot vote. | current |
+| [Replicas that differ halt their group](decisions/halting.md), and none is outvoted. | current |
+| [A node has one log](decisions/log.md) for all its groups, and [checkpoints are streams](decisions/checkpoints.md). | current |
+| [Large clusters route through cells](decisions/cells.md), since a packet costs more than a message. | current |
+| [Calls on a busy line run in one executor](decisions/executor.md), each [exactly once](decisions/calls-exactly-once.md). | current |
+| [Plain C++ pointers stand on `-fgnu-tm`](decisions/plain-pointers.md). | superseded by the next |
+| [A compiler pass of our own comes last](decisions/compiler-pass.md), after the optimiser. | current |
+| [The whole cluster writes at one level](decisions/upgrades.md), which is raised in two steps. | current |
+| [The simulator runs the real code](decisions/simulator.md), so the core has no I/O. | current |
+
 ## The protocol
 - [earlier-work](decisions/earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
 - [commit-by-term](decisions/commit-by-term.md): a prepare names a term, so a "no" needs no log
@@ -18,7 +37,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [successors](decisions/successors.md): warming a new executor, and why one thread is still not enough on 64 machines
 - [following-pointers](decisions/following-pointers.md): a home sends what a read leads to
 - [follower-reports](decisions/follower-reports.md): the cost of replication, and half a round trip less
-- [versions](decisions/versions.md): versions live only in the leader
+- [versions](decisions/versions.md): a time for each line, and old versions for readers
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
 - [forgetful-voters](decisions/forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bugs/rejected-majority.md)
@@ -82,6 +101,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [slow-machines](decisions/slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [congestion](decisions/congestion.md): how overload fed itself, and the window that ends it
 - [overload](decisions/overload.md): why sections took over 2 s with no fault, and what a retry costs
+- [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat
 - [earlier-figures](runs/earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
 - [runs-box](runs/box.md), [runs-contention](runs/contention.md), [runs-scale](runs/scale.md), [runs-fleet](runs/fleet.md): the story of the runs in [bench/results](../bench/results)
@@ -145,6 +165,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [layout](decisions/layout.md): splitting the protocol into crates with no circle, and showing that nothing changed
 - [checker](decisions/checker.md): checking millions of sections for one order
 - [checks](runs/checks.md): earlier checks of the promises, what they found, and the fault tests that were changed
+- [fixes-by-release](runs/fixes-by-release.md): all that each release added and fixed, with the costs
 - [limits-reviewed](runs/limits-reviewed.md): whether the reason for each stated limit still holds
 - [leads-cpp](runs/leads-cpp.md), [leads-python](runs/leads-python.md), [leads-library](runs/leads-library.md): what became of the testers' suspicions
 - [bench-verification](decisions/bench-verification.md): showing that each update is there exactly once

@@ -41,7 +41,7 @@ class Machine:
         cores, seconds = sum(used[state] for state in CORE_STATES), used["time"]
         clocks = (100 * used[name] / seconds for name in ("loop runs", "loop waits for a core", "disk busy"))
         rates = (used["written"] / 1e6 / seconds, used["sent"] / 1e6 / seconds, used["packets"] / seconds)
-        return dict(zip(COLUMNS, (*(100 * it / cores for it in uses), *clocks, *rates)))
+        return dict(zip(COLUMNS, (*(100 * it / cores for it in uses), *clocks, *rates), strict=True))
 
 
 @dataclass
@@ -62,7 +62,7 @@ def shared_phase(name: str, machines: list[Machine]) -> Phase | None:
 
 
 def measured_phase(start: float, report: dict[str, Any]) -> Phase:
-    """A run lasts a fixed time, so a machine has finished once it has made as many sections as the slowest made in all."""
+    """A run lasts a fixed time. A machine has finished once it has made as many sections as the slowest made."""
     parts = sorted(report["survivors"] + report["victims"], key=lambda it: it["part"])
     made = [[0, *accumulate(sections for sections, _ in part["timeline"])] for part in parts]
     quota = min(counts[-1] for counts in made)
@@ -92,8 +92,9 @@ def print_uses(phases: list[Phase], machines: list[Machine]) -> None:
     rows = []
     for phase in phases:
         most = quantile(sorted(phase.ends), 0.9)
+        ends = list(zip(machines, phase.ends, strict=True))
         for label, is_last in (("first 90%", False), ("the last", True)):
-            uses = [m.use(phase.start, most) for m, end in zip(machines, phase.ends) if (end > most) == is_last]
+            uses = [m.use(phase.start, most) for m, end in ends if (end > most) == is_last]
             if uses:
                 rows.append([f"{phase.name}: {label}", *(mean(use[name] for use in uses) for name in COLUMNS)])
     print_table(("% of the time", *COLUMNS), rows)

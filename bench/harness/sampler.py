@@ -16,7 +16,7 @@ Counters = dict[str, float]
 
 def cores() -> Counters:
     ticks = Path("/proc/stat").read_text().split()[1:]
-    return {state: int(count) / TICKS_PER_S for state, count in zip(CORE_STATES, ticks)}
+    return {state: int(count) / TICKS_PER_S for state, count in zip(CORE_STATES, ticks, strict=False)}
 
 
 def disks() -> Counters:

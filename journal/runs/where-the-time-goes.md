@@ -52,7 +52,7 @@ These are means over the middle fifth and the slowest hundredth, on four machine
 The first read includes its wait for the stamp and for a place in the program's window, which the log does not tell apart. The body itself takes under a millisecond.
 
 ## Why the last were last
-**They were slower machines.** A machine's sections and its stolen time correlate at -0.7 in each of the four runs that we looked at. The last one had lost 54% of its time, and made 23% of the median's sections. In the other runs the last had lost 58% and 72%.
+**They were slower machines.** A machine's sections and its stolen time correlate at -0.7 in each of the four runs that we looked at. The last one had lost 54% of its time, and made 23% of the median's sections. In the second run flat out the last had lost 58%, and with whole pages 72%.
 Work was equal, and nothing failed. But slow machines also hold up the others, since each section needs up to twelve homes and a path through the grid to each: in the minute flat out every program had a section of over 2 s.
 In the whole sitting of nine minutes, followers stood against a lagging leader 74 times, with no fault behind it.
 
