@@ -76,7 +76,6 @@ class allocator {
   void deallocate(T *block, std::size_t count) noexcept {
     if (!detail::is_in_space(block)) return std::allocator<T>().deallocate(block, count);
     if (side_.is_space()) return plain::deallocate(block);
-    // An exception may have given it back to its container there.
     detail::holdfast_plain_reject("a container outside the space freed a node in it: splice, merge and node handles cannot move nodes into or out of the space");
   }
 

@@ -5,10 +5,8 @@
 #ifndef HOLDFAST_CONTAINERS_HPP
 #define HOLDFAST_CONTAINERS_HPP
 
-#include <cstring>
 #include <deque>
 #include <holdfast/allocator.hpp>
-#include <holdfast/moves.hpp>
 #include <list>
 #include <map>
 #include <queue>
@@ -34,20 +32,6 @@ using IfIs = std::enable_if_t<std::is_same_v<std::decay_t<Given>, Wanted>, int>;
 template <class Given, class Base>
 using IfMovable = std::enable_if_t<std::is_convertible_v<Given *, Base *>, int>;
 
-// In libstdc++, an iterator or a node handle begins with the address of its element or node.
-template <class Handle>
-void *target_of(const Handle &handle) noexcept {
-  void *target;
-  std::memcpy(&target, static_cast<const void *>(std::addressof(handle)), sizeof target);
-  return target;
-}
-
-// Whether it has elements, and they lie in the process's own memory.
-template <class Container>
-bool has_local_elements(const Container &container) noexcept {
-  return !container.empty() && container.get_allocator() == typename Container::allocator_type();
-}
-
 // `Base`, a standard container with holdfast::allocator, but that no move or swap leaves it with memory of the wrong kind.
 // `Local` is the same container with the standard allocator. A move leaves its source empty: programs count on that.
 template <class Base, class Local>
@@ -61,49 +45,34 @@ class Placed : public Base {
   // Were it not noexcept, a vector of these would copy them as it grows.
   Placed(Placed &&other) noexcept : Placed(static_cast<Base &&>(other)) {}
 
-  ~Placed() { note_loss(); }
-
   // These are templates so that a list in braces matches none of them.
   template <class Other, std::enable_if_t<std::is_same_v<Other, Base>, int> = 0>
   Placed(Other &&other) : Base(std::move(other), allocator_at(this, other)) {
     other.clear();
   }
   template <class Other, std::enable_if_t<std::is_same_v<Other, const Placed>, long> = 0>
-  Placed(Other &&other) : Base(other) {
-    if (!is_in_space(std::addressof(other))) holdfast_plain_before_move(is_in_space(this) ? nullptr : this, std::addressof(other), Moved::constant);
-  }
+  Placed(Other &&other) : Base(other) {}
   template <class Other, IfMovable<Other, Base> = 0>
-  Placed(Other &&other, const Allocator &wanted) : Base((note_move<Base>(this, is_in_space(this) || wanted != Allocator(), other), std::move(other)), wanted) {}
+  Placed(Other &&other, const Allocator &wanted) : Base(std::move(other), wanted) {}
   template <class Other, IfIs<Other, Base> = 0>
   Placed(const Other &other) : Base(other) {}
   template <class Other, IfIs<Other, Local> = 0, class = void>
   Placed(const Other &other) : Base(other.begin(), other.end()) {}
   template <class Other, std::enable_if_t<std::is_same_v<Other, Local>, int> = 0, class = void>
   Placed(Other &&other) : Base(std::make_move_iterator(other.begin()), std::make_move_iterator(other.end())) {
-    note_move(this, is_in_space(this), other);
     other.clear();
   }
 
-  Placed &operator=(const Placed &other) {
-    if (this != &other) note_loss();
-    Base::operator=(other);
-    return *this;
-  }
+  Placed &operator=(const Placed &) = default;
   Placed &operator=(Placed &&other) noexcept { return take(other); }
   template <class Other, std::enable_if_t<!std::is_base_of_v<Placed, std::decay_t<Other>> && std::is_assignable_v<Base &, Other>, int> = 0>
   Placed &operator=(Other &&other) {
     if constexpr (std::is_same_v<Other, Base>) return take(other);
-    // A view or a pointer may lead to its own letters.
-    if constexpr (std::is_same_v<std::decay_t<Other>, Base> || std::is_same_v<std::decay_t<Other>, Local>) note_loss();
     Base::operator=(std::forward<Other>(other));
-    if constexpr (std::is_same_v<Other, Local>) {
-      note_move(this, this->get_allocator() != Allocator(), other);
-      other.clear();
-    }
+    if constexpr (std::is_same_v<Other, Local>) other.clear();
     return *this;
   }
   Placed &operator=(std::initializer_list<typename Base::value_type> elements) {
-    note_loss();
     Base::operator=(elements);
     return *this;
   }
@@ -112,59 +81,20 @@ class Placed : public Base {
   template <class Other, IfIs<Other, Local> = 0>
   operator Other() && {
     Local taken(std::make_move_iterator(this->begin()), std::make_move_iterator(this->end()));
-    // Nothing tells of the moves or the end of a standard container, so it is known by its buffer. A short string has none.
-    void *const buffer = target_of(taken.begin());
-    if (reinterpret_cast<hf_addr>(buffer) - reinterpret_cast<hf_addr>(&taken) >= sizeof taken) note_move<Base>(buffer, false, *this);
     this->clear();
     return taken;
   }
 
   void swap(Placed &other) noexcept {
-    if (this->get_allocator() == other.get_allocator()) {
-      if (this->get_allocator() == Allocator()) note_swap(other);
-      return Base::swap(other);
-    }
+    if (this->get_allocator() == other.get_allocator()) return Base::swap(other);
     Placed aside(std::move(other));
     other = std::move(*this);
     *this = std::move(aside);
   }
   friend void swap(Placed &one, Placed &other) noexcept { one.swap(other); }
 
- protected:
-  // Call before its elements are destroyed or overwritten.
-  void note_loss() noexcept {
-    if (!is_in_space(this)) holdfast_plain_before_move(this, nullptr, Moved::all);
-  }
-
-  // `take` moves any number of nodes here from `source`, which is on the same side.
-  template <class Source, class Take>
-  void take_nodes(const Source &source, Take take) {
-    if (source.empty()) return;
-    if (is_in_space(this) || !has_local_elements(source)) return take();
-    const std::size_t size = this->size();
-    take();
-    if (this->size() > size) holdfast_plain_before_move(this, std::addressof(source), Moved::some);
-  }
-
  private:
-  template <class Source>
-  static void note_move(void *to, bool is_into_space, const Source &source) noexcept {
-    if (is_in_space(std::addressof(source)) || !has_local_elements(source)) return;
-    if (is_into_space) to = nullptr;
-    holdfast_plain_before_move(to, std::addressof(source), Moved::all);
-    if constexpr (std::is_same_v<Source, Local>) holdfast_plain_before_move(to, target_of(source.begin()), Moved::buffer);
-  }
-
-  void note_swap(Base &other) noexcept {
-    char aside = 0;
-    note_move<Base>(&aside, false, *this);
-    note_move(this, false, other);
-    if (!this->empty()) holdfast_plain_before_move(std::addressof(other), &aside, Moved::all);
-  }
-
   Placed &take(Base &source) {
-    if (!is_in_space(this) && !has_local_elements(source)) note_loss();
-    note_move(this, this->get_allocator() != Allocator(), source);
     // Asked first, since `source` may be a part of an element that the assignment destroys.
     const bool crosses = this->get_allocator() != source.get_allocator();
     Base::operator=(std::move(source));
@@ -174,12 +104,12 @@ class Placed : public Base {
 
   // Borrowing a buffer in the space lets std::swap and the algorithms neither copy nor invalidate it.
   static Allocator allocator_at(void *place, const Base &source) noexcept {
-    note_move(place, is_in_space(place), source);
     return Allocator(Side(is_in_space(place) || (source.get_allocator() != Allocator() && holdfast_plain_may_borrow(place))));
   }
 };
 
-// A node keeps its address when it changes containers, so it cannot change sides.
+// A node keeps its address when it changes containers, so it cannot change sides. An empty source may lie on either, but
+// libstdc++ must not see it.
 template <class To, class From>
 void require_one_side(const To &to, const From &from) {
   if (from.empty() || to.get_allocator() == from.get_allocator()) return;
@@ -229,24 +159,22 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
   // These are templates since the elements' type may be incomplete here.
   template <class Element = typename Base::value_type>
   std::enable_if_t<std::is_copy_constructible_v<Element>, Keyed &> operator=(std::initializer_list<typename Base::value_type> elements) {
-    this->note_loss();
     Base::operator=(elements);
     return *this;
   }
   template <class Element = typename Base::value_type>
   std::enable_if_t<!std::is_copy_constructible_v<Element>, Keyed &> operator=(NoElements) {
-    this->note_loss();
     this->clear();
     return *this;
   }
 
   auto insert(typename Base::node_type &&node) {
-    accept(node);
+    require_one_side(*this, node);
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(std::move(node));
   }
   auto insert(typename Base::const_iterator hint, typename Base::node_type &&node) {
-    accept(node);
+    require_one_side(*this, node);
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(hint, std::move(node));
   }
@@ -254,13 +182,7 @@ class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
   void merge(Source &&source) {
     require_one_side(*this, source);
     const Recount<Base> recount(*this);
-    this->take_nodes(source, [&] { Base::merge(source); });
-  }
-
- private:
-  void accept(const typename Base::node_type &node) {
-    require_one_side(*this, node);
-    if (has_local_elements(node)) holdfast_plain_before_move(this, target_of(node), Moved::some);
+    if (!source.empty()) Base::merge(source);
   }
 };
 
@@ -273,12 +195,12 @@ class Linked : public Placed<Base, Local> {
   template <class Source, class... Range>
   void splice(typename Base::const_iterator before, Source &&source, Range... range) {
     require_one_side(*this, source);
-    this->take_nodes(source, [&] { Base::splice(before, source, range...); });
+    if (!source.empty()) Base::splice(before, source, range...);
   }
   template <class Source, class... Order>
   void merge(Source &&source, Order... order) {
     require_one_side(*this, source);
-    this->take_nodes(source, [&] { Base::merge(source, order...); });
+    if (!source.empty()) Base::merge(source, order...);
   }
 };
 

@@ -98,10 +98,12 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 
 // Runs `body()` as a section, exactly once, and returns its value. If that cannot be done, it undoes the body's
 // effects on this process and throws Unavailable, Unknown, NoSpace, Invalid or std::bad_alloc. An exception from the
-// body drops its writes to the space, and comes out only if what it read was current.
+// body comes out only if what the body read was current. If the body has changed the space by then, all of it is undone
+// too, in this process as well. Only the exception stays, so it must own nothing that is older than the section.
 //
-// Inside another section with plain pointers it becomes a part of that one. An exception then drops only this part's writes.
-// The outer one throws Invalid if it reads an older state than `access` allows, or another than its snapshot's.
+// Inside another section with plain pointers it becomes a part of that one, and cannot be undone alone. So the outer one
+// throws Invalid if it catches an exception that this one has thrown after changing the space.
+// It also does if it reads an older state than `access` allows, or another than its snapshot's.
 // Inside Space::run, Space::call, hf_run or a procedure, it throws Invalid. So it does if the body leaves a
 // pointer to the process's own memory in the space.
 template <class Body>

@@ -1,13 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: A plain section moves a local object that is no `holdfast::` string or container into the space and throws: its elements are in neither place. Holdfast's own containers are refused instead, but may be lost by way of a `std::` variable or a list in braces.
-workaround: Copy, or throw first.
-tests: [`what_was_moved_in_before_an_exception_is_somewhere`](../../crates/ffi/tests/suite/containers.rs)
+status: fixed
 ---
 # exception-drops-moved-data: elements that were moved in are in neither place
 
-**Refused for Holdfast's strings and containers. Open for other classes.**
+**Fixed:** such an exception now [undoes the whole section](../decisions/undoing-whole.md), and the tracking of moves that is told of below is deleted.
 
 **Found by.** A model reading the reference of 0.2.0.
 
@@ -33,5 +29,4 @@ For those, a comparison between an allocator in the space and a local one was ta
 It also refused every move of an empty one, Holdfast's own included, since an allocator cannot see its container. It was dropped.
 A `merge` or `splice` between two of those is refused, in either direction, because it leaves a local pointer in the space or frees a node on the wrong side. Taking the last nodes of a singly linked one does neither: the first use of them outside a section stops the program.
 
-**Test.** `containers::inner_sections_and_exceptions_keep_each_block_with_one_owner`, in its cases `no_exception_leaves_moved_elements_in_neither_place` and `no_other_container_moves_nodes_across_in_silence`.
-The rest: `what_was_moved_in_before_an_exception_is_somewhere`, expected to fail.
+**Test.** `plain::exceptions`, in its case `what_was_moved_in_is_back_whatever_way_it_went`, and against its model.

@@ -1,13 +1,9 @@
 ---
-status: open
-kind: wrong
-summary: A plain section that moves the elements of a `HOLDFAST_PURE` function's result into the space and throws gets `Invalid` in place of its exception. So can one that moves a variable which has given back what it took from an outer container, or its own elements from a buffer that an outer container keeps. Nothing is saved. Release 0.2.0 passed the exception on.
-workaround: Copy instead of moving.
-tests: [`a_pure_functions_result_does_not_outlive_its_section`](../../crates/ffi/tests/suite/containers.rs)
+status: fixed
 ---
 # pure-result-refused: a section that lost nothing gets `Invalid` in place of its exception
 
-**Fixed for a pure function's result itself. Open for its elements, for a variable that has given back what it took, and for a buffer that is kept.**
+**Fixed:** an exception now [undoes the whole section](../decisions/undoing-whole.md), so no move is judged, and none of the refusals below is left.
 
 **Found by.** A model reading the fix of [moves-that-still-vanish](moves-that-still-vanish.md). Release 0.2.0 refuses none of these.
 
@@ -35,4 +31,4 @@ That is refused today, and a loss is worse than a refusal, so the fix was droppe
 
 The passes could report each pure call, so that only a try which has made one is in doubt. That was only reasoned: printing and number conversions make such calls too.
 
-**Test.** `containers::inner_sections_and_exceptions_keep_each_block_with_one_owner`, in its case `what_was_not_taken_from_an_outer_container_is_not_refused`. The rest: `a_pure_functions_result_does_not_outlive_its_section`, expected to fail.
+**Test.** `plain::exceptions`, in its case `what_was_moved_in_is_back_whatever_way_it_went`.

@@ -78,11 +78,8 @@ void holdfast_plain_clear(void *to, std::size_t len) noexcept;
 void holdfast_plain_before_indexed_write(const void *base, const void *to) noexcept;
 // Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
-
-// An *owner* is the pointer in a std::unique_ptr or a shared_ptr's count, or in a class of the program's that is like one. This comes before each function
-// that may change it.
-enum holdfast_plain_owner_event : std::size_t { holdfast_plain_owner_made, holdfast_plain_owner_changed, holdfast_plain_owner_destroyed };
-void holdfast_plain_before_owner(const void *owner, holdfast_plain_owner_event event) noexcept;
+// Comes before a direct call of the program's HOLDFAST_PURE functions, and begins the twin of a pure constructor or destructor.
+void holdfast_plain_before_pure() noexcept;
 
 // These come before what cannot be undone, and stop the program with `what` in the message. The second lets a
 // write pass if the try itself made that memory, so that it vanishes with the try. The third lets the space pass too.

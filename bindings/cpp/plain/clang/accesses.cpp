@@ -141,7 +141,7 @@ bool unroute(CallInst &call) {
   } else if (name == "clear" && is_own_variable(address)) {
     builder.CreateMemSet(address, builder.getInt8(0), call.getArgOperand(1), Align(1));
   } else {
-    return name == "before_owner" && is_own_variable(address);
+    return false;
   }
   return true;
 }

@@ -214,6 +214,7 @@ class Instrumenter : public InstVisitor<Instrumenter> {
     auto *const symbol = dyn_cast<GlobalValue>(call.getCalledOperand()->stripPointerCasts());
     const auto *const callee = symbol ? dyn_cast<Function>(symbol->stripPointerCastsAndAliases()) : nullptr;
     if (!callee) return look_up_callee(call, symbol);
+    if (is_marked_pure(*callee) && !policy::is_part_of_runtime(link_name(*callee))) Builder(call).call("before_pure", {});
     if (const auto bytes = pure_object_bytes(*callee)) return log_object(call, call.getArgOperand(0), *bytes);
     if (initialises_thread_locals(*symbol)) Builder(call).call("before_thread_local", {});
     if (runs_for_good(*callee)) return log_result(call);
@@ -230,14 +231,6 @@ class Instrumenter : public InstVisitor<Instrumenter> {
   SmallPtrSet<const Function *, 8> reported_callees_;
 };
 
-void declare_owners(Function &twin, const Function &original) {
-  for (const OwnerUse &use : owners_changed_by(original)) {
-    Builder builder(twin.getEntryBlock().front());
-    Value *const object = builder.CreatePointerCast(twin.getArg(use.argument), byte_pointer(twin.getContext()));
-    builder.call("before_owner", {builder.CreateConstGEP1_64(builder.getInt8Ty(), object, use.offset), builder.getInt64(use.event)});
-  }
-}
-
 }  // namespace
 
 void instrument(Function &twin, const Function &original, Twins &twins) {
@@ -248,6 +241,7 @@ void instrument(Function &twin, const Function &original, Twins &twins) {
   // This is all that the twin of a pure constructor or destructor adds.
   if (const auto bytes = pure_object_bytes(original)) {
     Builder builder(twin.getEntryBlock().front());
+    builder.call("before_pure", {});
     if (*bytes > 0) builder.call("before_result", {twin.getArg(0), builder.getInt64(*bytes)});
     return;
   }
@@ -255,7 +249,6 @@ void instrument(Function &twin, const Function &original, Twins &twins) {
   Instrumenter instrumenter(twin, original, twins);
   for (Instruction *const instruction : all) instrumenter.examine(*instruction);
   for (Instruction *const instruction : all) instrumenter.visit(*instruction);
-  declare_owners(twin, original);
 }
 
 }  // namespace holdfast::pass

@@ -167,21 +167,6 @@ llvm::BitVector padding_of_argument(const llvm::Function &function) {
   return source_of(function) ? padding_of_argument(*source_of(function)) : llvm::BitVector();
 }
 
-std::vector<OwnerUse> owners_changed_by(const llvm::Function &function) {
-  const FunctionDecl *const source = source_of(function);
-  if (!source || policy::matches(function.getName().str(), {"_ZT[hvc]*"})) return {};
-  const auto *const method = dyn_cast<CXXMethodDecl>(source);
-  const unsigned first = function.hasStructRetAttr();
-  // A struct that is passed by value may become any number of arguments.
-  const bool match_up = function.arg_size() == first + (method && method->isInstance()) + source->getNumParams();
-  std::vector<OwnerUse> uses;
-  for (const OwnerUse &use : owners_changed_by(*source)) {
-    const unsigned nth = first + use.argument;
-    if ((match_up || use.argument == 0) && function.getArg(nth)->getType()->isPointerTy()) uses.push_back({nth, use.offset, use.event});
-  }
-  return uses;
-}
-
 policy::PointerRows pointers_in_variant(const llvm::Function &function, std::size_t index_offset) {
   return source_of(function) ? pointers_in_variant(*source_of(function), index_offset) : policy::PointerRows();
 }

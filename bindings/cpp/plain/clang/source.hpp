@@ -24,12 +24,6 @@ class PassBuilder;
 
 namespace holdfast::pass {
 
-struct OwnerUse {
-  unsigned argument;
-  std::size_t offset;
-  holdfast_plain_owner_event event;
-};
-
 // ---- source.cpp ----
 
 // Call before Clang generates code for the functions in `declaration`, and once more for the whole file.
@@ -43,7 +37,6 @@ std::optional<std::uint64_t> pure_object_bytes(const llvm::Function &function);
 bool is_from_system_header(const llvm::Function &function);
 std::string file_of(const llvm::Function &function);
 llvm::BitVector padding_of_argument(const llvm::Function &function);
-std::vector<OwnerUse> owners_changed_by(const llvm::Function &function);
 policy::PointerRows pointers_in_variant(const llvm::Function &function, std::size_t index_offset);
 
 // Without -g, instructions have no lines. So these search the source, and fall back on the function's own line.
@@ -61,11 +54,6 @@ void examine_pure_function(const clang::FunctionDecl &function);
 
 // Makes the type of each struct that the function copies show in its code.
 void reveal_copied_types(clang::FunctionDecl &function);
-
-// ---- owners.cpp ----
-
-// `this` is the first argument.
-std::vector<OwnerUse> owners_changed_by(const clang::FunctionDecl &function);
 
 // ---- variants.cpp ----
 

@@ -167,7 +167,6 @@ void exempt_functions() {
     if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);
     mark_copies_of_pointers(node);
-    mark_owners(node);
   }
 }
 

@@ -545,6 +545,7 @@ void visit_pure_call(gcall *call) {
   const tree callee = gimple_call_fndecl(call);
   tree bytes = object_bytes(TYPE_ATTRIBUTES(gimple_call_fntype(call)));
   if (!bytes && callee) bytes = object_bytes(DECL_ATTRIBUTES(callee));
+  if (!callee || !policy::is_part_of_runtime(link_name(callee))) Builder(call).call("before_pure", void_type_node, {});
   if (bytes) log_object(call, gimple_call_arg(call, 0), bytes);
 }
 
@@ -592,12 +593,6 @@ void visit_call(gcall *call) {
 // ---- Assembly ----
 
 void visit_assembly(gasm *assembly) {
-  if (is_mark_of_owner(assembly)) {
-    const auto operand = [=](unsigned nth) { return TREE_VALUE(gimple_asm_input_op(assembly, nth)); };
-    Builder builder(assembly);
-    if (may_be_older(variable_behind(build_simple_mem_ref(operand(0))))) builder.call("before_owner", void_type_node, {operand(0), operand(1)});
-    return builder.remove();
-  }
   policy::Assembly facts;
   facts.is_empty = !*gimple_asm_string(assembly);
   facts.has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
@@ -674,6 +669,7 @@ void log_object_on_entry(function *twin, tree bytes) {
   gimple *const start = gimple_build_nop();
   gsi_insert_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(twin)), start);
   const tree self = DECL_ARGUMENTS(twin->decl);
+  Builder(start).call("before_pure", void_type_node, {});
   log_object(start, is_gimple_reg(self) ? get_or_create_ssa_default_def(twin, self) : self, bytes);
 }
 

@@ -82,12 +82,6 @@ inline tree object_bytes(tree attributes) {
   return found ? TREE_VALUE(TREE_VALUE(found)) : NULL_TREE;
 }
 
-// ---- owners.cpp ----
-
-// Call before any optimisation. A mark is assembly that does nothing, with an owner's address and the event as its inputs.
-void mark_owners(cgraph_node *function);
-bool is_mark_of_owner(const gasm *assembly);
-
 // ---- statics.cpp ----
 
 void examine_static_initialisers(cgraph_node *function);

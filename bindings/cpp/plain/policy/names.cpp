@@ -33,6 +33,8 @@ bool is_known_to_runtime(const std::string &name) {
   });
 }
 
+bool is_part_of_runtime(const std::string &name) { return matches(name, {"_ZN8holdfast5plain*", "_ZNK8holdfast5plain*"}); }
+
 bool is_arithmetic(const std::string &name) {
   return matches(name, {
 #include "../stand_ins/arithmetic.def"

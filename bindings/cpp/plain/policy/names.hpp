@@ -13,6 +13,8 @@ bool matches(const std::string &name, std::initializer_list<const char *> patter
 bool is_body_of_section(const std::string &name);
 // Whether the runtime has a stand-in or a twin for it, or calls it as it is.
 bool is_known_to_runtime(const std::string &name);
+// The runtime's own HOLDFAST_PURE functions tell the log what they do.
+bool is_part_of_runtime(const std::string &name);
 // One of ../stand_ins/arithmetic.def, which a twin calls directly.
 bool is_arithmetic(const std::string &name);
 bool is_atomic_operation(const std::string &name);

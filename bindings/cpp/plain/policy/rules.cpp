@@ -16,16 +16,6 @@ Precaution precaution_for(const Assembly &assembly) {
   return assembly.reads_global ? Precaution::declare_unseen_read : Precaution::none;
 }
 
-std::vector<std::size_t> owners_in(const Class &type) {
-  // The deleter comes first.
-  if (type.is_from_system_header && type.name == "unique_ptr" && type.size >= sizeof(void *)) return {type.size - sizeof(void *)};
-  // A shared_ptr's count, without a deleter and with one.
-  if (type.is_from_system_header && (type.name == "_Sp_counted_ptr" || type.name == "_Impl") && type.pointers.size() == 1) return type.pointers;
-  // Of several pointers, nothing says which one owns.
-  if (!type.is_from_system_header && type.has_own_destructor && type.has_own_move && type.pointers.size() == 1) return type.pointers;
-  return {};
-}
-
 std::string objection_to(const Options &options) {
   const std::string mixing = "plain pointers do not mix with ";
   if (!options.is_x86_64) return "plain pointers need x86-64";

@@ -43,18 +43,6 @@ struct Assembly {
 };
 Precaution precaution_for(const Assembly &assembly);
 
-// ---- Owners (see ../abi.hpp) ----
-
-struct Class {
-  std::string name;
-  bool is_from_system_header, has_own_destructor, has_own_move;
-  std::size_t size;
-  // The offsets of those of its own fields that are pointers.
-  std::vector<std::size_t> pointers;
-};
-// Their offsets.
-std::vector<std::size_t> owners_in(const Class &type);
-
 // ---- What stops the build. Each function returns the message, or an empty string. ----
 
 struct Options {

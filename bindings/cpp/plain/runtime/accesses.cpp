@@ -175,9 +175,7 @@ void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
   if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
 }
 
-void holdfast_plain_before_owner(const void *owner, holdfast_plain_owner_event event) noexcept {
-  if (!is_shared(owner)) Block::current().before_owner(owner, event);
-}
+void holdfast_plain_before_pure() noexcept { Block::current().before_pure(); }
 
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept { Block::current().before_local_read(at, len); }
 
@@ -201,6 +199,7 @@ void holdfast_plain_require_private(const void *at, const char *what) noexcept {
   Block &block = Block::current();
   if (is_shared(at)) refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
+  block.before_unlogged_write(at);
   if (!block.is_private(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
 }
 

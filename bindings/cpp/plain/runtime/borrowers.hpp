@@ -1,6 +1,6 @@
 // A try's borrowers: the allocators outside the space that own memory in it (holdfast/allocator.hpp).
 //
-// An exception drops writes to the space and keeps local ones, so no borrower may be alive then. Nor may one outlive its section.
+// None may outlive its section.
 #pragma once
 
 #include <cstdint>

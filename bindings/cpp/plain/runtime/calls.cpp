@@ -196,6 +196,13 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   return instead;
 }
 
+// Any other function that is its own twin is a HOLDFAST_PURE one.
+bool is_called_as_it_is(void *function, const char *name) {
+  if (!name) name = Symbol(function).name;
+  if (!name) name = name_in_static_library(function);
+  return find_stand_in(function, name);
+}
+
 void list_module(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) {
   // The table never forgets, so no other code may come to have this library's addresses.
   if (Dl_info module; dladdr(begin, &module) && !dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
@@ -227,7 +234,11 @@ void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noe
   // A call through a pointer does not say that it only reads.
   if (!twin && (twin = readers.find(function))) only_reads = true;
   if (!twin) twin = resolve(function, name, only_reads);
-  if (!only_reads || twin != function) return twin;
+  if (twin != function) return twin;
+  if (!only_reads) {
+    if (Block::current().is_dry_run() && !is_called_as_it_is(function, name)) Block::current().before_pure();
+    return twin;
+  }
   // It might read the executor's variables.
   Block::decline_if_executing();
   if (!Block::current().is_for_good()) return twin;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cxxabi.h>
+#include <unwind.h>
 
 #include <cstring>
 #include <exception>
@@ -11,7 +12,7 @@
 
 namespace holdfast::plain {
 
-// Only its first fields.
+// It lies just before the object.
 struct ExceptionHeader {
   const std::type_info *type;
   void (*destructor)(void *);
@@ -20,7 +21,12 @@ struct ExceptionHeader {
   ExceptionHeader *next;
   // Negative while it is being rethrown.
   int handlers;
+  int handler_switch_value;
+  const void *action_record, *language_specific_data, *catch_temp, *adjusted_pointer;
+  _Unwind_Exception for_unwinder;
 };
+
+inline ExceptionHeader &header_of(void *exception) { return static_cast<ExceptionHeader *>(exception)[-1]; }
 
 struct ThreadExceptions {
   // That of the innermost handler.
@@ -37,6 +43,10 @@ inline void *object_of(const std::exception_ptr &exception) {
   std::memcpy(&object, static_cast<const void *>(&exception), sizeof object);
   return object;
 }
+
+// The library's own classes only drop their message, which the log sees to.
+bool has_visible_destructor(const ExceptionHeader &header);
+void run_twin(void (*destructor)(void *), void *exception);
 
 // A try that failed in a destructor would start again, and the thread would live on.
 [[noreturn]] inline void refuse_thread_exit() { stop({"a thread cannot exit in a section, not even from a HOLDFAST_PURE function"}); }

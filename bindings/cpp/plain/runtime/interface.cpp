@@ -1,7 +1,6 @@
 // The functions behind holdfast/plain.hpp. Ordinary code reaches the first kind, and twins reach their stand-ins.
 #include "block.hpp"
 #include "calls.hpp"
-#include "output.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -22,7 +21,6 @@ void use(const Space &space) {
   guard_space();
   Block::use(space.handle());
   space.on_detach_ = Block::forget;
-  space.on_outcome_ = settle_output;
 }
 
 extern "C" {
@@ -49,7 +47,6 @@ void holdfast_plain_set_name(const char *) noexcept { stop_outside(); }
 std::int64_t holdfast_plain_borrow(const void *, int) noexcept { stop_outside(); }
 bool holdfast_plain_may_borrow(void *) noexcept { stop_outside(); }
 void holdfast_plain_after_destruction(const void *, std::size_t) noexcept { stop_outside(); }
-void holdfast_plain_before_move(void *, const void *, Moved) noexcept {}
 void holdfast_plain_reject(const char *) noexcept { stop_outside(); }
 void holdfast_plain_operate(hf_status (*)(hf_section *, void *), void *, const bool *) noexcept { stop_outside(); }
 void *holdfast_plain_watch(void *, std::size_t) noexcept { stop_outside(); }
@@ -85,7 +82,6 @@ static void add(std::int64_t *counter, std::int64_t delta) { Block::current().ad
 static std::int64_t borrow(const void *allocator, int change) { return Block::current().count_borrower(allocator, change); }
 static bool may_borrow(void *container) { return Block::current().may_borrow(container); }
 static void after_destruction(const void *element, std::size_t len) { Block::current().after_destruction(element, len); }
-static void before_move(const void *to, const void *from, Moved what) { Block::current().before_container_move(to, from, what); }
 static void before_following_ptr() {}
 static void reject(const char *why) { Block::current().reject(why); }
 
@@ -123,7 +119,6 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_prefetch", inside::prefetch},
       {"holdfast_plain_borrow", inside::borrow},
       {"holdfast_plain_may_borrow", inside::may_borrow},
-      {"holdfast_plain_before_move", inside::before_move},
       {"holdfast_plain_after_destruction", inside::after_destruction},
       {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},

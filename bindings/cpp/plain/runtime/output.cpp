@@ -1,13 +1,10 @@
 #include "output.hpp"
 
-#include <cstring>
 #include <iostream>
-#include <mutex>
 #include <tuple>
 #include <utility>
 
 #include "block.hpp"
-#include "forks.hpp"
 
 namespace holdfast::plain {
 
@@ -21,17 +18,10 @@ struct Piece {
 };
 using Pieces = OwnVector<Piece>;
 
-struct InDoubt {
-  hf_section_id id;
-  Pieces pieces;
-  InDoubt *older;
-};
-
 // See module.hpp for why these are external.
-InDoubt *newest_in_doubt = nullptr;
-std::mutex in_doubt_mutex;
 // The present try's. Its log owns them.
 thread_local Pieces *pending = nullptr;
+thread_local bool is_pending_spared = false;
 
 namespace {
 
@@ -86,18 +76,24 @@ void print(const Sink &sink, std::string_view text, bool flushes) try {
 } catch (const std::ios::failure &) {
 }
 
-void drop_pending(void *) { delete_from_own_heap<Pieces>(std::exchange(pending, nullptr)); }
-
-void print_pending(void *block) {
-  take_stored_letters(*static_cast<Block *>(block));
-  for (const Piece &piece : *pending) print(piece.sink, piece.text, piece.flushes);
-  drop_pending(nullptr);
+void end_pending(bool prints) {
+  if (prints) {
+    for (const Piece &piece : *pending) print(piece.sink, piece.text, piece.flushes);
+  }
+  delete_from_own_heap<Pieces>(std::exchange(pending, nullptr));
 }
+
+void keep_pending(void *block) {
+  take_stored_letters(*static_cast<Block *>(block));
+  end_pending(true);
+}
+
+void undo_pending(void *) { end_pending(std::exchange(is_pending_spared, false)); }
 
 void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
   if (!pending) {
     pending = new (OwnHeap<Pieces>().allocate(1)) Pieces;
-    Block::current().later({print_pending, drop_pending, &Block::current()});
+    Block::current().later({keep_pending, undo_pending, &Block::current()});
   }
   if (pending->empty() || !are_same(pending->back().sink, sink) || has_stored_letters(Block::current(), pending->back())) {
     pending->push_back({sink, {}, false, position_in(sink)});
@@ -109,22 +105,12 @@ void add_piece(const Sink &sink, std::string_view text, bool flushes) try {
 }
 
 bool is_standard_error(const Sink &sink) { return sink.file == stderr || sink.stream == &std::cerr || sink.stream == &std::clog; }
-bool is_standard(const Sink &sink) { return is_standard_error(sink) || sink.file == stdout || sink.stream == &std::cout; }
-
-Pieces take_in_doubt(const hf_section_id &id) {
-  const NoFork no_fork;
-  const std::lock_guard lock(in_doubt_mutex);
-  InDoubt **link = &newest_in_doubt;
-  while (*link && std::memcmp(&(*link)->id, &id, sizeof id) != 0) link = &(*link)->older;
-  if (!*link) return {};
-  Pieces pieces = std::move((*link)->pieces);
-  delete_from_own_heap<InDoubt>(std::exchange(*link, (*link)->older));
-  return pieces;
-}
 
 }  // namespace
 
-void keep_output_in_doubt(const Block &block, const hf_section_id &id) noexcept try {
+bool has_pending_output() { return pending; }
+
+void spare_output(const Block &block) noexcept try {
   if (!pending) return;
   // The undoing must find these as the try has left them.
   OwnMap<char **, char *> positions;
@@ -133,27 +119,15 @@ void keep_output_in_doubt(const Block &block, const hf_section_id &id) noexcept 
   }
   take_stored_letters(block);
   for (const auto &[place, position] : positions) *place = position;
-
-  const auto is_other = [](const Piece &piece) { return !is_standard(piece.sink); };
-  pending->erase(std::remove_if(pending->begin(), pending->end(), is_other), pending->end());
-  const NoFork no_fork;
-  const std::lock_guard lock(in_doubt_mutex);
-  newest_in_doubt = new (OwnHeap<InDoubt>().allocate(1)) InDoubt{id, std::move(*pending), newest_in_doubt};
+  is_pending_spared = true;
 } catch (const std::bad_alloc &) {
   stop({"a section ran out of memory for what it printed"});
-}
-
-void settle_output(const hf_section_id &id, bool has_committed) {
-  for (Piece &piece : take_in_doubt(id)) {
-    // The program may have given the stream another buffer since.
-    if (piece.sink.stream) piece.sink.buffer = piece.sink.stream->rdbuf();
-    if (has_committed && (piece.sink.file || piece.sink.buffer)) print(piece.sink, piece.text, piece.flushes);
-  }
 }
 
 bool print_later(Sink sink, std::string_view text, bool flushes) {
   Block::decline_if_executing();
   Block &block = Block::current();
+  if (block.is_dry_run() && !block.is_for_good()) return true;
   if (block.is_for_good()) return sink.buffer ? print_to_buffer(sink, text, flushes) : print_to_file(sink.file, text, flushes);
   if ((sink.file && fileno(sink.file) < 0) || block.is_private(sink.buffer)) {
     refuse({"a section cannot print to a FILE in memory, nor to a file that ends before it does"});

@@ -1,8 +1,6 @@
 // What a try prints. It cannot be undone, so it waits until the try is kept.
 #pragma once
 
-#include <holdfast.h>
-
 #include <cstdio>
 #include <iosfwd>
 #include <string_view>
@@ -21,9 +19,9 @@ struct Sink {
 
 // `text` is in local memory. A static variable's initialiser prints at once, and gets false if that fails.
 bool print_later(Sink sink, std::string_view text, bool flushes);
-// For a try that has ended as Unknown. Only what it has printed to the standard streams can wait: any other file may be closed meanwhile.
-void keep_output_in_doubt(const Block &block, const hf_section_id &id) noexcept;
-void settle_output(const hf_section_id &id, bool has_committed);
+bool has_pending_output();
+// For a try that is about to be undone by its own exception: what it has printed appears all the same, as that of any that throws.
+void spare_output(const Block &block) noexcept;
 // For a try that is about to stop the program: what it has printed to the standard error may say why.
 void print_last_words();
 

@@ -16,7 +16,7 @@ Strays::Stray Strays::stored_here(Evidence evidence) {
     Stray stray;
     std::size_t depth;
     hf_addr first_frame;
-  } walk{{evidence, false, {}, {}}, 0, first_frame_};
+  } walk{{evidence, {}, {}}, 0, first_frame_};
   const auto visit = [](_Unwind_Context *frame, void *argument) {
     Walk &walk = *static_cast<Walk *>(argument);
     // The callers' frames may not be fit to walk: a greenlet's first one leads into another's stack.
@@ -49,11 +49,7 @@ std::string Strays::Stray::trace() const {
 
 void Strays::note_pointer(hf_addr at, std::uintptr_t pointer, const holdfast_plain_pointer_row &row) {
   if (!holdfast::detail::is_address_in_process(pointer)) return;
-  const auto [entry, is_new] = by_store_.try_emplace({at, pointer});
-  // An inner section's exception may bring back an earlier store, with its own tags.
-  const bool agrees = is_new || std::memcmp(entry->second.row.tags, row.tags, sizeof row.tags) == 0;
-  entry->second = stored_here(typed);
-  if (agrees) entry->second.row = row;
+  (by_store_[{at, pointer}] = stored_here(typed)).row = row;
 }
 
 void Strays::note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence) {

@@ -18,7 +18,7 @@ namespace holdfast::plain {
 
 class Strays {
  public:
-  // A place in the space, and a word that it has had. An inner section's exception may bring back any of them.
+  // A place in the space, and a word that it has had.
   using Store = std::pair<hf_addr, std::uintptr_t>;
   // Why a word is taken for a pointer, the weakest first.
   enum Evidence {
@@ -31,8 +31,6 @@ class Strays {
   };
   struct Stray {
     Evidence evidence;
-    // It may instead lead to one of the DroppedBlocks.
-    bool is_dangling;
     // The calls that led from the body to the store, the innermost first.
     std::array<std::uintptr_t, 20> calls;
     // For its tags.
@@ -42,9 +40,8 @@ class Strays {
     std::string trace() const;
   };
 
-  // Each of these three is told of a write to the space.
+  // Each of these two is told of a write to the space.
   void note_pointer(hf_addr at, std::uintptr_t pointer, const holdfast_plain_pointer_row &row);
-  void note_dangling(hf_addr at, std::uintptr_t pointer) { (by_store_[{at, pointer}] = stored_here(typed)).is_dangling = true; }
   // Bytes of no known type are taken for a pointer only if they lead into a block that the try has allocated.
   void note_bytes(hf_addr at, const void *bytes, std::size_t len, UndoLog &log, Evidence evidence);
 

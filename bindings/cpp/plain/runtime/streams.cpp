@@ -75,10 +75,10 @@ void construct(void *place, Arguments... arguments) {
   uninstrumented([&] { ::new (place) Object(arguments...); });
 }
 
-// An older object may come back to life, so it too keeps its reference.
+// An older object may come back to life, as does any after a dry run, so those too keep their references.
 template <class Object>
 HOLDFAST_PURE void destroy(Object &object) {
-  if (Block::current().is_private(&object)) object.Object::~Object();
+  if (Block::current().is_private(&object) && !Block::current().is_dry_run()) object.Object::~Object();
 }
 
 template <class Object>

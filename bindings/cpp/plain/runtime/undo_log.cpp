@@ -17,6 +17,32 @@ bool is_in(const void *at, std::size_t len, const Objects &...objects) { return 
 
 // The C library sets these by the way, and they mean something only just after the call.
 bool is_side_result(const void *at, std::size_t len) { return is_in(at, len, errno, signgam); }
+// Threads may share these without a lock, at the price of each other's formats.
+bool is_in_standard_stream(const void *at, std::size_t len) { return is_in(at, len, std::cout, std::cerr, std::clog); }
+
+// Takes out those of the blocks to which `reached` leads, by any word that looks like a pointer, and returns them.
+OwnMap<hf_addr, Bytes> take_reached(OwnMap<hf_addr, Bytes> &unreached_by_end, OwnVector<Bytes> reached) {
+  OwnMap<hf_addr, Bytes> taken;
+  while (!reached.empty() && !unreached_by_end.empty()) {
+    const Bytes bytes = reached.back();
+    reached.pop_back();
+    for (std::size_t offset = 0; offset + sizeof(hf_addr) <= bytes.len && !unreached_by_end.empty(); ++offset) {
+      hf_addr word;
+      std::memcpy(&word, static_cast<const char *>(bytes.start) + offset, sizeof word);
+      const auto block = unreached_by_end.upper_bound(word);
+      if (block == unreached_by_end.end() || word < address(block->second.start)) continue;
+      reached.push_back(block->second);
+      taken.insert(unreached_by_end.extract(block));
+    }
+  }
+  return taken;
+}
+
+Ranges ranges_of(const OwnMap<hf_addr, Bytes> &blocks) {
+  Ranges ranges;
+  for (const auto &[end, block] : blocks) ranges.add(block.start, block.len);
+  return ranges;
+}
 
 }  // namespace
 
@@ -53,7 +79,6 @@ void LongestBlocks::remove(const void *block) {
 
 void UndoLog::add(const Action &action) {
   actions_.push_back(action);
-  actions_.back().number = ++actions_added_;
   if (action.block_len > 0) longest_.add({action.argument, action.block_len});
   if (action.is_free) longest_.remove(action.argument);
   bytes_until_sweep_ -= action.block_len + bytes_per_entry;
@@ -134,42 +159,68 @@ bool UndoLog::was_freed(const void *at) {
   return freed_.overlaps(at, 1);
 }
 
-// Only what the try has written can lead to its blocks.
-Ranges UndoLog::orphans() {
-  OwnMap<hf_addr, Bytes> unreached_by_end;
-  OwnVector<Bytes> reached;
+UndoLog::BlocksByEnd UndoLog::live_blocks() {
+  BlocksByEnd blocks;
   for (const Action &action : actions_) {
-    if (action.block_len == 0 || was_freed(action.argument)) continue;
-    const Bytes block{action.argument, action.block_len};
-    const bool is_runtimes = action.on_keep || action.on_undo == abi::__cxa_free_exception;
-    if (is_runtimes) reached.push_back(block);
-    else unreached_by_end[address(block.start) + block.len] = block;
+    if (action.block_len > 0 && !was_freed(action.argument)) blocks[address(action.argument) + action.block_len] = {action.argument, action.block_len};
   }
+  return blocks;
+}
+
+// Only this can lead to the try's blocks from outside them.
+OwnVector<Bytes> UndoLog::written_older_memory() {
+  OwnVector<Bytes> stretches;
   written_.any_written([&](const void *at, std::size_t len) {
-    if (!was_allocated(at, len) || !allocated_.covers(at, len)) reached.push_back({at, len});
+    if (!was_allocated(at, len) || !allocated_.covers(at, len)) stretches.push_back({at, len});
     return false;
   });
-  while (!reached.empty() && !unreached_by_end.empty()) {
-    const Bytes bytes = reached.back();
-    reached.pop_back();
-    for (std::size_t offset = 0; offset + sizeof(hf_addr) <= bytes.len && !unreached_by_end.empty(); ++offset) {
-      hf_addr word;
-      std::memcpy(&word, static_cast<const char *>(bytes.start) + offset, sizeof word);
-      const auto block = unreached_by_end.upper_bound(word);
-      if (block == unreached_by_end.end() || word < address(block->second.start)) continue;
-      reached.push_back(block->second);
-      unreached_by_end.erase(block);
-    }
+  return stretches;
+}
+
+Ranges UndoLog::orphans() {
+  BlocksByEnd unreached = live_blocks();
+  OwnVector<Bytes> reached = written_older_memory();
+  for (const Action &action : actions_) {
+    const bool is_runtimes = action.block_len > 0 && (action.on_keep || action.on_undo == abi::__cxa_free_exception);
+    if (is_runtimes && unreached.erase(address(action.argument) + action.block_len)) reached.push_back({action.argument, action.block_len});
   }
-  Ranges orphans;
-  for (const auto &[end, block] : unreached_by_end) orphans.add(block.start, block.len);
-  return orphans;
+  take_reached(unreached, std::move(reached));
+  return ranges_of(unreached);
+}
+
+Ranges UndoLog::with_dependants(const OwnVector<Bytes> &blocks) {
+  BlocksByEnd others = live_blocks();
+  for (const Bytes &block : blocks) others.erase(address(block.start) + block.len);
+  BlocksByEnd dependants = take_reached(others, blocks);
+  if (!dependants.empty()) {
+    // Older memory may lead to a dependant by way of any other block.
+    others.insert(dependants.begin(), dependants.end());
+    for (const auto &[end, block] : take_reached(others, written_older_memory())) dependants.erase(end);
+  }
+  Ranges all = ranges_of(dependants);
+  for (const Bytes &block : blocks) all.add(block.start, block.len);
+  return all;
+}
+
+OwnVector<Bytes> UndoLog::changed_variables() {
+  OwnVector<Bytes> stretches = written_older_memory();
+  const auto means_nothing = [](Bytes each) { return is_side_result(each.start, each.len) || is_in_standard_stream(each.start, each.len); };
+  stretches.erase(std::remove_if(stretches.begin(), stretches.end(), means_nothing), stretches.end());
+  return stretches;
 }
 
 bool UndoLog::changed_older_memory() {
   return written_.any_written([this](const void *at, std::size_t len) {
     return !is_side_result(at, len) && (!was_allocated(at, len) || !allocated_.covers(at, len));
   });
+}
+
+void UndoLog::spare(const Ranges &blocks) noexcept {
+  for (Action &action : actions_) {
+    if (!blocks.overlaps(action.block_len > 0 ? action.argument : action.holder, 1)) continue;
+    action.on_undo = action.on_keep;
+    written_.forget(action.argument, action.block_len);
+  }
 }
 
 void UndoLog::keep() {
@@ -182,8 +233,7 @@ void UndoLog::keep() {
 // It allocates nothing, since the try may be ending for lack of memory.
 bool UndoLog::is_older_variable(const void *at) const {
   const auto has_it = [=](const Action &action) { return Bytes{action.argument, action.block_len}.hold(at, 1); };
-  // Threads may share the standard streams without a lock, at the price of each other's formats.
-  return !is_side_result(at, 1) && !is_in(at, 1, std::cout, std::cerr, std::clog) && std::none_of(actions_.begin(), actions_.end(), has_it);
+  return !is_side_result(at, 1) && !is_in_standard_stream(at, 1) && std::none_of(actions_.begin(), actions_.end(), has_it);
 }
 
 // The bytes go first, since some lie in blocks that the actions free.

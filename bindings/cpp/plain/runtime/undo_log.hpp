@@ -18,8 +18,8 @@ struct Action {
   std::size_t block_len = 0;
   // Whether `argument` is a block that the try freed.
   bool is_free = false;
-  // The log counts them from 1.
-  std::uint64_t number = 0;
+  // The object on whose behalf it takes or drops a reference, if any.
+  const void *holder = nullptr;
 };
 
 // A set of addresses.
@@ -66,13 +66,15 @@ class UndoLog {
   // Makes sure that the next `add` does not throw.
   void reserve_action();
   void add(const Action &action);
-  std::uint64_t actions_added() const { return actions_added_; }
+  const OwnVector<Action> &actions() const { return actions_; }
 
   bool was_allocated(const void *at, std::size_t len);
   // That of the block which has it, or null. It is good until the log changes.
   const Action *allocation_of(const void *at);
   // The blocks that the try has allocated and will keep, though nothing in the process's own memory leads to them.
   Ranges orphans();
+  // Those of them to which these blocks lead, if nothing else does. The result has these too.
+  Ranges with_dependants(const OwnVector<Bytes> &blocks);
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
   bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }
@@ -80,16 +82,25 @@ class UndoLog {
   bool was_changed(const void *at, std::size_t len);
   // Whether any change was to memory that the try did not allocate.
   bool changed_older_memory();
+  // The stretches of that memory, but for those that mean nothing once the try is over.
+  OwnVector<Bytes> changed_variables();
 
   // A block that the try has both allocated and freed is needed by no undoing. A sweep releases those, and forgets them.
   bool is_worth_sweeping() const { return bytes_until_sweep_ <= 0; }
   void sweep();
+
+  // An undoing will leave these blocks of the try's as they are, with the references that they hold.
+  void spare(const Ranges &blocks) noexcept;
 
   // Each leaves the log empty. `undo` stops the program if it finds that it would wipe out a write that was not the try's.
   void keep();
   void undo();
 
  private:
+  using BlocksByEnd = OwnMap<hf_addr, Bytes>;
+
+  BlocksByEnd live_blocks();
+  OwnVector<Bytes> written_older_memory();
   bool is_own_page(hf_addr page);
   void index_blocks();
   bool is_older_variable(const void *at) const;
@@ -100,7 +111,6 @@ class UndoLog {
 
   std::int64_t bytes_until_sweep_ = least_bytes_between_sweeps;
   OwnVector<Action> actions_;
-  std::uint64_t actions_added_ = 0;
   WrittenPages written_;
   LongestBlocks longest_;
 

@@ -53,32 +53,6 @@ fn run_limit(case: &str) {
 }
 
 #[test]
-fn what_was_moved_in_before_an_exception_is_somewhere() {
-    for case in [
-        "what_was_moved_in_before_an_exception_is_somewhere",
-        "what_went_by_way_of_a_standard_variable_is_somewhere",
-    ] {
-        known_issue("exception-drops-moved-data", "size() == 3", || run_limit(case));
-    }
-    for case in [
-        "a_text_that_went_by_a_standard_parameter_is_somewhere",
-        "a_text_that_was_exchanged_and_converted_is_somewhere",
-    ] {
-        known_issue("exception-drops-moved-data", "is_text_somewhere", || run_limit(case));
-    }
-}
-
-#[test]
-fn a_pure_functions_result_does_not_outlive_its_section() {
-    known_issue("pure-result-refused", "!is_result_refused", || {
-        run_limit("a_pure_functions_result_does_not_outlive_its_section")
-    });
-    known_issue("pure-result-refused", "!is_result_refused", || {
-        run_limit("nor_do_the_elements_of_a_vector_that_is_kept_empty")
-    });
-}
-
-#[test]
 fn a_fiber_may_be_destroyed_in_a_pure_function() {
     run_limit("a_destroyed_fibers_section_runs_no_further_try");
     known_issue("forced-unwind-in-plain", "tries == 1", || run_limit("nor_does_its_call"));

@@ -77,35 +77,42 @@ static void a_restart_undoes_local_changes() {
   CHECK(tries == 2 && count == 1 && global_count == 1 && *global_block == 6 && array[20] == 0 && array[21] == 1);
 }
 
-static void change_and_throw(std::int64_t *values, bool must_throw) {
+enum class Throws { never, first, last };
+
+static void change(std::int64_t *values, Throws when) {
   try {
     atomically([=] {
+      if (when == Throws::first && values[1] >= 0) throw std::out_of_range("not begun");
       values[1] += 1;
       plain::add(&values[2], 1);
       delete plain::root<long>("spare");
       atomically([=] { plain::set_root("spare", new (plain::shared) long(values[1])); });
-      if (must_throw) throw std::out_of_range("half done");
+      if (when == Throws::last) throw std::out_of_range("half done");
     });
   } catch (const std::out_of_range &) {
   }
 }
 
-static void an_exception_drops_only_the_inner_block() {
+static void an_inner_exception_is_caught_only_before_a_change() {
   std::int64_t *const values = in_space<std::int64_t[4]>()[0];
-  atomically([] { change_and_throw(new (plain::shared) std::int64_t[4], false); });
+  atomically([] { change(new (plain::shared) std::int64_t[4], Throws::never); });
   const size_t blocks = live_blocks();
   long runs = 0;
-  const long first = atomically([&] {
-    ++runs;
-    values[0] = values[1] = 5;
-    change_and_throw(values, true);
-    change_and_throw(values, false);
-    change_and_throw(values, true);
-    return atomically([=] { return values[0]; });
-  });
-  CHECK(first == 5 && runs == 1 && peek(at(values + 1)) == 6 && peek(at(values + 2)) == 1 && live_blocks() == blocks);
-  change_and_throw(values, true);
-  CHECK(peek(at(values + 1)) == 6 && atomically([] { return *plain::root<long>("spare"); }) == 6);
+  const auto outer = [&](Throws when) {
+    return atomically([&] {
+      ++runs;
+      values[0] = values[1] = 5;
+      change(values, when);
+      change(values, Throws::never);
+      change(values, when);
+      return atomically([=] { return values[0]; });
+    });
+  };
+  CHECK(outer(Throws::first) == 5);
+  THROWS(holdfast::Invalid, outer(Throws::last));
+  change(values, Throws::last);
+  CHECK(runs == 1 && peek(at(values + 1)) == 6 && peek(at(values + 2)) == 1 && live_blocks() == blocks);
+  CHECK(atomically([] { return *plain::root<long>("spare"); }) == 6);
 }
 
 static void exceptions_drop_the_writes_and_are_never_stale() {
@@ -212,7 +219,7 @@ static void threads_wait_for_their_turn() {
 }
 
 MAIN(CASE(every_width_and_copy), CASE(a_restart_undoes_local_changes),
-     CASE(an_exception_drops_only_the_inner_block), CASE(exceptions_drop_the_writes_and_are_never_stale),
+     CASE(an_inner_exception_is_caught_only_before_a_change), CASE(exceptions_drop_the_writes_and_are_never_stale),
      CASE(calls_through_pointers_and_the_standard_algorithms), CASE(local_strings),
      CASE(failures_come_out_of_atomically),
      CASE(threads_wait_for_their_turn))

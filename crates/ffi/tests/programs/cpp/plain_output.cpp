@@ -1,4 +1,4 @@
-// Output that does not simply appear at the commit. Link with -Wl,--wrap=hf_finish.
+// Output that does not simply appear at the commit. Link with -Wl,--wrap=hf_finish,--wrap=hf_outcome.
 #include <fstream>
 #include <holdfast/plain.hpp>
 #include <iostream>
@@ -76,7 +76,17 @@ extern "C" hf_status __wrap_hf_finish(hf_section *section, hf_status status, int
   return HF_UNKNOWN;
 }
 
+static int outages;
+
+extern "C" decltype(hf_outcome) __real_hf_outcome;
+extern "C" hf_status __wrap_hf_outcome(hf_space *space, hf_section_id id) {
+  if (outages == 0) return __real_hf_outcome(space, id);
+  --outages;
+  return HF_UNAVAILABLE;
+}
+
 HOLDFAST_PURE static void change_behind_its_back(long *count) {
+  if (unheard_end != HF_CONFLICT) return;
   const auto end = std::exchange(unheard_end, std::nullopt);
   poke(reinterpret_cast<hf_addr>(count), 10);
   unheard_end = end;
@@ -87,17 +97,20 @@ static void output_in_doubt_waits_for_the_outcome() {
   long *const count = reinterpret_cast<long *>(fresh(8));
   for (const hf_status end : {HF_CONFLICT, HF_OK}) {
     unheard_end = end;
-    try {
-      std::ofstream gone("gone");
-      atomically([&] {
-        printf("receipt %ld", ++*count), putc_unlocked(',', stdout), std::cout << " paid\n", gone << "copy";
-        if (end == HF_CONFLICT) change_behind_its_back(count);
-      });
-    } catch (const holdfast::Unknown &unknown) {
-      puts("in doubt");
-      for (int nth = 0; nth < 2; ++nth) CHECK(ours().outcome(unknown.id) == (end == HF_OK));
-    }
+    outages = 2;
+    long local = 0;
+    std::ofstream copy("copy");
+    atomically([&] {
+      printf("receipt %ld", ++*count), putc_unlocked(',', stdout), std::cout << " paid\n", copy << *count, ++local;
+      change_behind_its_back(count);
+    });
+    copy.close();
+    long copied = 0;
+    CHECK(std::ifstream("copy") >> copied && copied == peek(reinterpret_cast<hf_addr>(count)) && local == 1 && outages == 0);
   }
+  // One that has printed nothing leaves the asking to the program.
+  unheard_end = HF_OK;
+  THROWS(holdfast::Unknown, atomically([=] { ++*count; }));
 }
 
 MAIN(CASE(output_in_doubt_waits_for_the_outcome), CASE(an_initialiser_hears_of_a_full_disk), CASE(letters_that_go_straight_into_a_buffer))

@@ -41,6 +41,34 @@ static void a_home_is_away() {
   CHECK(peek(addr + 64) == 1 && peek(addr) == (in_doubt && ours().outcome(*in_doubt)));
 }
 
+HOLDFAST_PURE static void begin_outage(std::thread &healer) {
+  if (healer.joinable()) return;
+  request("pause home 1");
+  healer = std::thread([] { sleep(6), request("resume home 1"); });
+}
+
+// The outage begins just before the commit, and lasts far beyond the timeout.
+static void a_receipt_waits_out_an_outage() {
+  plain::use(ours());
+  hf_addr addr = fresh(MIB);
+  while (hf_home_of(space, addr) != 1) addr += 64 * KIB;
+  std::int64_t *const value = reinterpret_cast<std::int64_t *>(addr);
+  FILE *const receipts = tmpfile();
+  std::thread healer;
+  long local = 0;
+  CHECK(plain::atomically([=] { return *value; }) == 0);
+  ours().set_timeout(std::chrono::milliseconds(2000));
+  try {
+    plain::atomically([&] { fputc('0' + (local = ++*value), receipts), begin_outage(healer); });
+  } catch (const holdfast::Unavailable &) {
+  }
+  begin_outage(healer);
+  healer.join();
+  ours().set_timeout(std::chrono::milliseconds(10000));
+  rewind(receipts);
+  CHECK(peek(addr) == local && fgetc(receipts) == (local ? '1' : EOF) && fgetc(receipts) == EOF);
+}
+
 // The test pauses this process until it is fenced, and lets it go on while the root has no majority.
 static void fenced_with_no_root() {
   plain::use(ours());
@@ -58,8 +86,9 @@ struct Account {
   long balance, transfers;
 };
 
-static void transfer(Account *from, Account *to, long amount) {
+static void transfer(Account *from, Account *to, long amount, bool checks_first) {
   plain::atomically([=] {
+    if (from->balance < amount && checks_first) throw std::underflow_error("declined");
     to->balance += amount;
     from->balance -= amount;
     if (from->balance < 0) throw std::range_error("overdrawn");
@@ -85,18 +114,21 @@ static void transfers_through_failovers() {
   std::vector<std::thread> tellers;
   for (auto &book : books) {
     tellers.emplace_back([&, dice = std::minstd_rand(tellers.size() + 1)]() mutable {
-      for (; !is_closing; ++sections) {
-        plain::atomically([&] {
+      // A declined transfer is skipped. An overdraft undoes the one before it too, in the books as well.
+      for (; !is_closing; ++sections) try {
+        plain::atomically([&, seed = dice() / 2] {
+          std::minstd_rand lots(seed);
           for (int turn = 0; turn < 2; ++turn) try {
-            Account *const from = accounts[dice() % accounts.size()], *const to = accounts[dice() % accounts.size()];
-            const long amount = dice() % first_balance;
-            transfer(from, to, amount);
+            Account *const from = accounts[lots() % accounts.size()], *const to = accounts[lots() % accounts.size()];
+            const long amount = lots() % first_balance;
+            transfer(from, to, amount, lots() % 2);
             book[from].balance -= amount;
             book[to].balance += amount;
             ++book[from].transfers;
-          } catch (const std::range_error &) {
+          } catch (const std::underflow_error &) {
           }
         });
+      } catch (const std::range_error &) {
       }
     });
   }
@@ -187,4 +219,4 @@ static void sections_at_exit() {
 }
 
 MAIN(CASE(a_home_is_away), CASE(fenced_with_no_root), CASE(transfers_through_failovers), CASE(out_of_memory),
-     CASE(sections_at_exit))
+     CASE(sections_at_exit), CASE(a_receipt_waits_out_an_outage))

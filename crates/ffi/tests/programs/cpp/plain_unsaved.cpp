@@ -323,7 +323,7 @@ static void one_that_is_moved_or_wrapped() {
   CHECK(refuses([=] {
     legs[1].next = &global;
     try {
-      atomically([=] { legs[1].next = "late", throw 1; });
+      atomically([=] { throw 1; });
     } catch (int) {
     }
   }));

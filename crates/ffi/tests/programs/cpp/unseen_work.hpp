@@ -18,11 +18,8 @@ inline void work_for_the_runtime(long *shared) {
 // And this would take only an exception, from `malloc`.
 inline void throw_from_a_nested_block(long *shared) {
   try {
-    holdfast::plain::atomically([=] {
-      work_for_the_runtime(shared);
-      holdfast::plain::add(shared, 1);
-      throw 1;
-    });
+    holdfast::plain::atomically([=] { work_for_the_runtime(shared), holdfast::plain::add(shared, 1); });
+    holdfast::plain::atomically([] { throw 1; });
   } catch (int) {
   }
 }

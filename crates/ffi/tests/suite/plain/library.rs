@@ -31,7 +31,7 @@ fn string_streams_work_whatever_the_compiler_inlines() {
 }
 
 fn build_output(cluster: &Cluster, compiler: &str) -> PathBuf {
-    build(cluster, &format!("{compiler} -Wl,--wrap=hf_finish"), &program("cpp/plain_output.cpp"))
+    build(cluster, &format!("{compiler} -Wl,--wrap=hf_finish,--wrap=hf_outcome"), &program("cpp/plain_output.cpp"))
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn what_a_section_in_doubt_printed_appears_once_it_is_known_to_have_committed() 
     for_each(&["-O2"], &["-O2"], |cluster, compiler| {
         let printed =
             run(cluster, &build_output(cluster, compiler), &["output_in_doubt_waits_for_the_outcome"]);
-        assert_eq!(printed, "in doubt\nin doubt\nreceipt 11, paid\n");
+        assert_eq!(printed, "receipt 11, paid\nreceipt 12, paid\n");
     });
 }
 

@@ -1,5 +1,6 @@
 //! Plain pointers: the compiler pass, its runtime, and the installed package.
 
+mod exceptions;
 mod generated;
 mod installing;
 mod library;

@@ -100,16 +100,20 @@ static void exceptions_reach_the_caller_as_they_are() {
     }
   });
   repeat([&] { THROWS(holdfast::Invalid, call([=] { next(counter, seat), plain::deallocate(seat + 1); })); });
-  // Only the inner call's writes are dropped.
+  const auto catch_inner = [=](bool changes) {
+    try {
+      plain::call(counter, [=] {
+        if (changes) next(counter, seat);
+        throw 1;
+      });
+    } catch (int) {
+    }
+    return next(counter, seat);
+  };
   repeat([&] {
+    THROWS(holdfast::Invalid, call([=] { return catch_inner(true); }));
     const std::int64_t floor = LOAD(board->floor);
-    note_ticket(OWN_SEAT, floor, call([=] {
-      try {
-        plain::call(counter, [=] { next(counter, seat), throw 1; });
-      } catch (int) {
-      }
-      return next(counter, seat);
-    }));
+    note_ticket(OWN_SEAT, floor, call([=] { return catch_inner(false); }));
   });
 }
 

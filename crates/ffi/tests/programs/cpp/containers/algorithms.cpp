@@ -141,8 +141,9 @@ static void what_outlives_its_section_owns_local_memory() {
   std::unique_ptr<Truck<Ours>> taken;
   const auto take = [&] { taken.reset(new (std::nothrow) Truck<Ours>(std::move(shared->back()))), taken->aim(); };
   THROWS(int, atomically([&] { take(), throw 1; }));
-  CHECK(taken->route.back() == 2 && *taken->bids.begin() == 3);
+  CHECK(!taken);
   restarted(take);
+  CHECK(taken->route.back() == 2 && *taken->bids.begin() == 3);
   CHECK(taken->crew.back() == 2 && taken->tolls.at(9) == 2 && taken->name.back() == 'c');
   CHECK(taken->stop == &taken->route.back() && taken->driver == &taken->crew.back());
   std::vector<Truck<Ours>> kept;

@@ -93,8 +93,8 @@ static void what_could_go_wrong_silently_is_refused() {
   CHECK(is_refused("own memory", [&] { holdfast::Map<Shipment *, int>::create().insert(&local, 1); }));
   CHECK(is_refused("names no Queue", [&] { holdfast::Queue<int>().pop(); }));
   CHECK(is_refused("1024 at most", [&] { book->by_name.get(std::string(1025, 'x')); }));
-  CHECK(is_refused("changed a Map or a Queue", [&] { THROWS(int, atomically([&] { book->done.push(1, 1), throw 1; })); }));
-  atomically([&] { THROWS(int, atomically([&] { book->done.peek(), ++book->count, throw 1; })); });
+  CHECK(is_refused("cannot be undone alone", [&] { THROWS(int, atomically([&] { book->done.push(1, 1), throw 1; })); }));
+  atomically([&] { THROWS(int, atomically([&] { book->done.peek(), throw 1; })); });
   CHECK(atomically([&] { return book->by_name.entries().empty() && !book->waiting.peek() && !book->done.peek() && book->count == 0; }));
 }
 

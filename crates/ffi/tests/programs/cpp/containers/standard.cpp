@@ -191,24 +191,20 @@ static void an_exception_leaves_local_containers_whole() {
     }
     return Shipment();
   };
-  for (const bool is_nested : {false, true}) {
-    restarts.force();
-    CHECK((is_nested ? atomically(caught) : caught()) == shipment(9));
-    CHECK(grown == Numbers(100, 7) && taken->route == Numbers(100, 8) && taken->customer == name_of(4));
-    CHECK(shared.copy() == shipment(4) && live_blocks() == blocks);
-    grown = Numbers();
-    taken.reset();
-  }
+  restarts.force();
+  CHECK(caught() == shipment(9));
+  CHECK(is_refused("cannot be undone alone", caught));
+  CHECK(grown.capacity() == 0 && !taken && shared.copy() == shipment(4) && live_blocks() == blocks);
 }
 
 static void an_inner_exception_cannot_roll_back_a_borrowed_buffer() {
   const Shared<Numbers> shared;
   atomically([&] { *shared = {1}; });
-  CHECK(is_refused("left an inner section", [&] {
+  CHECK(is_refused("cannot be undone alone", [&] {
     Numbers borrowed = std::move(*shared);
     THROWS(int, atomically([&] { borrowed.resize(100), throw 1; }));
   }));
-  CHECK(is_refused("left an inner section", [&] {
+  CHECK(is_refused("cannot be undone alone", [&] {
     std::optional<Numbers> borrowed;
     THROWS(int, atomically([&] { borrowed.emplace(std::move(*shared)), throw 1; }));
   }));
@@ -227,9 +223,10 @@ static void the_bare_allocator_leaves_no_buffer_on_the_wrong_side() {
   const char *const outlives = "outlives its section";
   CHECK(is_refused(outlives, [&] { return std::move(*shared); }));
   CHECK(is_refused(outlives, [&] { empty.swap(*shared); }));
-  CHECK(is_refused(outlives, [&] { shared->resize(100), empty.swap(*shared), throw 1; }));
-  CHECK(is_refused(outlives, [&] { taken.emplace(100, 0, shared->get_allocator()), throw std::runtime_error(name_of(4)); }));
-  CHECK(is_refused(outlives, [&] { throw std::move(*shared); }));
+  THROWS(int, atomically([&] { shared->resize(100), empty.swap(*shared), throw 1; }));
+  THROWS(std::range_error, atomically([&] { taken.emplace(100, 0, shared->get_allocator()), throw std::range_error(name_of(4)); }));
+  CHECK(is_refused(outlives, [&] { taken.emplace(shared->get_allocator()), throw 1; }));
+  CHECK(is_refused("could not outlive", [&] { throw std::move(*shared); }));
   CHECK(is_refused("own memory", [&] { new (plain::shared) Bare(std::move(local)); }));
   CHECK(is_refused("", [&] { local.swap(*shared); }));
   THROWS(holdfast::Invalid, plain::call(&*shared, [from = &*shared, to = &empty] { to->swap(*from); }));

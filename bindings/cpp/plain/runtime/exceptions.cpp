@@ -1,0 +1,130 @@
+// What exceptions do to a block.
+//
+// A section cannot drop a part of its writes, and local memory must agree with the space: an element that has left a local queue for a
+// shared one would otherwise be in neither. So an exception that follows a change to the space undoes the whole try, but for itself.
+#include "exceptions.hpp"
+
+#include <string>
+
+#include "block.hpp"
+#include "calls.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+// The most that an atomic operation or an intrinsic writes.
+constexpr std::size_t longest_unlogged_write = 64;
+constexpr char owns_older_memory[] = "frees or changes memory that is older than the section, or that it shares with an outer variable";
+
+}  // namespace
+
+bool has_visible_destructor(const ExceptionHeader &header) {
+  return header.destructor && (find_twin(reinterpret_cast<void *>(header.destructor)) || std::strncmp(header.type->name(), "St", 2) != 0);
+}
+
+void run_twin(void (*destructor)(void *), void *exception) {
+  reinterpret_cast<void (*)(void *)>(holdfast_plain_twin(reinterpret_cast<void *>(destructor), nullptr, false))(exception);
+}
+
+// ---- Handlers ----
+
+void Block::begin_handler() {
+  ++handlers_;
+  if (!is_for_good()) hold_exception();
+}
+
+// The C++ library destroys an exception with the original destructor, which nothing could undo. So we keep a
+// reference to each one that is caught, until the try ends. If the try is undone, one that it made never existed: the
+// log frees its memory, and the reference is forgotten.
+const std::exception_ptr *Block::hold_exception() {
+  std::exception_ptr *held = nullptr;
+  try {
+    log().reserve_action();
+    held = new (OwnHeap<std::exception_ptr>().allocate(1)) std::exception_ptr(std::current_exception());
+    const auto let_go = delete_from_own_heap<std::exception_ptr>;
+    log().add({let_go, log().was_allocated(object_of(*held), 1) ? __libc_free : let_go, held, 0, false, object_of(*held)});
+  } catch (const std::bad_alloc &) {
+    // Leaving the handler now would run that destructor.
+    stop({"a section ran out of memory while it handled an exception"});
+  }
+  return held;
+}
+
+// A handler that throws it again is let be, since the standard containers have those.
+void Block::before_swallowing(const void *exception) {
+  if (exception != fatal_exception_) return;
+  reject("a section caught an exception from an inner section that had changed the space, and that cannot be undone alone. Throw "
+         "before the inner section's first change, or catch the exception outside the outermost section");
+}
+
+// ---- Keeping the exception that undoes its try ----
+
+// A dry run of its destructor shows what it owns.
+void Block::rescue_exception() {
+  void *const exception = object_of(*thrown_);
+  // An executor leaves the throwing to the caller. What a library or a pure function has thrown is not in the log.
+  if (is_executing() || !is_private(exception)) return;
+
+  dry_log_.emplace();
+  open(this);
+  bool has_thrown = false;
+  try {
+    if (has_visible_destructor(header_of(exception))) run_twin(header_of(exception).destructor, exception);
+  } catch (...) {
+    if (!std::current_exception()) refuse_thread_exit();
+    hold_exception();
+    has_thrown = true;
+  }
+  if (has_thrown) refuse_exception("throws");
+
+  bool stands_alone = true;
+  with_memory([&] {
+    OwnVector<Bytes> owned, changed = dry_log_->changed_variables();
+    const auto own = [&](const void *block) {
+      const Action *const allocation = log_.allocation_of(block);
+      if (allocation) owned.push_back({allocation->argument, allocation->block_len});
+      else stands_alone = false;
+    };
+    own(exception);
+    for (const Action &action : dry_log_->actions()) {
+      if (action.is_free && !dry_log_->was_allocated(action.argument, 1)) own(action.argument);
+    }
+    end_dry_run();
+    // As after `throw new Error`, it may also point to blocks that its handler is to free.
+    rescued_ = log_.with_dependants(owned);
+    for (const Bytes &bytes : changed) stands_alone &= rescued_.covers(bytes.start, bytes.len);
+  });
+  if (!stands_alone) refuse_exception(owns_older_memory);
+}
+
+void Block::end_dry_run() {
+  dry_log_->undo();
+  dry_log_.reset();
+}
+
+void Block::refuse_exception(const char *deed) {
+  with_memory([&] {
+    throw Invalid(std::string("a section that throws after changing the space is undone, but its exception could not outlive that: its destructor ") +
+                  deed + ". Let the exception hold only copies, or throw before the first change");
+  });
+  __builtin_unreachable();
+}
+
+// It would do its work twice.
+void Block::before_pure() {
+  if (is_dry_run() && !is_for_good()) refuse_exception("calls a HOLDFAST_PURE function");
+}
+
+// Elsewhere such a write vanishes with its block, but a dry run must put it back.
+void Block::before_unlogged_write(const void *at) {
+  if (!is_dry_run() || is_for_good()) return;
+  if (!is_private(at)) refuse_exception(owns_older_memory);
+  with_memory([&] {
+    const Action *const block = log_.allocation_of(at);
+    if (!block) return;
+    const std::size_t rest = address(block->argument) + block->block_len - address(at);
+    dry_log_->remember(const_cast<void *>(at), nullptr, std::min(rest, longest_unlogged_write));
+  });
+}
+
+}  // namespace holdfast::plain

@@ -1,0 +1,184 @@
+// What an exception that undoes its section may hold.
+#include <malloc.h>
+
+#include <any>
+#include <climits>
+#include <fstream>
+#include <sstream>
+
+#include "common.hpp"
+
+static std::deque<long> todo;
+
+// Runs a section that takes an element into the space and then fails. `check` gets the exception, and the element must be back.
+template <class Exception, class Throw, class Check>
+static void undo_by(holdfast::vector<long> &loads, Throw end, Check check) {
+  todo = {1, 2, 3};
+  try {
+    atomically([&] { loads.push_back(todo.front()), todo.pop_front(), end(); });
+    CHECK(false);
+  } catch (Exception &thrown) {
+    CHECK(check(thrown));
+  }
+  CHECK(todo.size() == 3 && atomically([&] { return loads.empty(); }, holdfast::Mode::read_only));
+}
+
+struct Report : std::runtime_error {
+  explicit Report(std::string who) : std::runtime_error(name_of(4)), who(std::move(who)), lines{{1, name_of(9)}} {}
+  std::string who;
+  std::map<int, std::string> lines;
+  std::optional<std::logic_error> cause;
+};
+struct Bare : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+struct Streamed {
+  std::ostringstream text;
+};
+struct Loud {
+  ~Loud() { fputs("gone;", file); }
+  FILE *file;
+};
+
+HOLDFAST_PURE static void throw_from_pure_code() { throw Report(name_of(3)); }
+HOLDFAST_PURE static std::vector<std::string> read_words() { return {"Albany", "Rye"}; }
+
+static void throw_each_kind(holdfast::vector<long> &loads) {
+  const std::string older = name_of(4);
+  const auto says_it = [&](const std::exception &error) { return error.what() == older; };
+  undo_by<std::exception>(loads, [&] { throw std::length_error(older); }, says_it);
+  undo_by<Bare>(loads, [&] { throw Bare(older); }, says_it);
+  undo_by<std::out_of_range>(loads, [&] { (void)loads.at(99); }, [](auto &error) { return std::strstr(error.what(), "99"); });
+  undo_by<std::bad_any_cast>(loads, [] { std::any_cast<int>(std::any()); }, [](auto &error) { return *error.what(); });
+  undo_by<holdfast::NoSpace>(loads, [&] { throw holdfast::NoSpace(older); }, says_it);
+  undo_by<holdfast::vector<long>>(loads, [&] { throw std::move(loads); }, [](auto &copy) { return copy.size() == 1 && copy[0] == 1; });
+  undo_by<std::string>(loads, [] { throw std::string(5000, 's'); }, [](auto &text) { return text == std::string(5000, 's'); });
+  undo_by<Report>(loads, throw_from_pure_code, [](auto &report) { return report.who == name_of(3); });
+  undo_by<Report *>(loads, [&] { throw new Report(older); }, [&](Report *report) { return says_it(*std::unique_ptr<Report>(report)); });
+  const auto add_context = [&] {
+    try {
+      throw Report(older);
+    } catch (Report &report) {
+      report.who += older, report.cause.emplace("first"), report.cause.emplace(older);
+      throw;
+    }
+  };
+  undo_by<Report>(loads, add_context, [&](auto &it) { return says_it(it) && says_it(*it.cause) && it.who == older + older && it.lines[1] == name_of(9); });
+  const auto stream = [&] {
+    Streamed error;
+    error.text << older << 7;
+    throw error;
+  };
+  undo_by<Streamed>(loads, stream, [&](auto &error) { return error.text.str() == older + '7'; });
+}
+
+static void an_exception_arrives_intact_and_leaks_nothing() {
+  const Shared<holdfast::vector<long>> loads;
+  // Unlike the classic one, this counts its references.
+  std::locale::global(std::locale(std::locale(), new std::numpunct<char>));
+  const auto heap_after = [&](int rounds) {
+    for (; rounds > 0; --rounds) throw_each_kind(*loads);
+    return static_cast<long>(mallinfo2().uordblks);
+  };
+  // The library's own memory comes and goes, but a leak would show in every stretch.
+  long least_growth = LONG_MAX;
+  for (long stretch = 0, last = heap_after(5); stretch < 10 && least_growth > 0; ++stretch) {
+    const long next = heap_after(10);
+    least_growth = std::min(least_growth, next - std::exchange(last, next));
+  }
+  CHECK(least_growth < 10 * 16);
+  std::locale::global(std::locale::classic());
+}
+
+static int live_tokens, pure_releases;
+struct Token {
+  Token() { ++live_tokens; }
+  Token(const Token &) : Token() {}
+  ~Token() { --live_tokens; }
+};
+HOLDFAST_PURE static void release() { ++pure_releases; }
+struct Releasing {
+  ~Releasing() { release(); }
+};
+struct ReleasingByPointer {
+  ~ReleasingByPointer() { function(); }
+  void (*volatile function)() = release;
+};
+struct PureItself {
+  HOLDFAST_PURE ~PureItself() { ++pure_releases; }
+};
+
+static void one_that_owns_what_is_undone_becomes_invalid() {
+  const Shared<holdfast::vector<long>> loads;
+  const Shared<std::unique_ptr<long>> saved;
+  atomically([&] { saved->reset(new (plain::shared) long(5)); });
+  const auto refused = [&](const char *cause, auto end) {
+    undo_by<holdfast::Invalid>(*loads, end, [=](auto &error) { return std::strstr(error.what(), cause); });
+  };
+  std::string text = name_of(4);
+  auto owner = std::make_unique<long>(6);
+  auto counted = std::make_shared<long>(7);
+  std::shared_ptr<long> also;
+  refused("older than the section", [&] { throw Report(std::move(text)); });
+  refused("older than the section", [&] { throw std::move(owner); });
+  refused("older than the section", [&] { throw std::move(counted); });
+  refused("shares with an outer variable", [&] { throw also = std::make_shared<long>(8); });
+  refused("older than the section", [] { throw Token(); });
+  refused("changes the space", [&] { throw std::move(*saved); });
+  refused("HOLDFAST_PURE", [] { throw Releasing(); });
+  refused("HOLDFAST_PURE", [] { throw ReleasingByPointer(); });
+  refused("HOLDFAST_PURE", [] { throw PureItself(); });
+  CHECK(text == name_of(4) && *owner == 6 && counted.use_count() == 1 && !also && live_tokens == 0 && pure_releases == 0);
+  CHECK(atomically([&] { return **saved; }) == 5);
+  // Before a change, nothing is undone.
+  THROWS(Report, atomically([&] { live_tokens = loads->size() + 1, throw Report(std::move(text)); }));
+  CHECK(text.empty() && live_tokens == 1);
+}
+
+template <class To, class From, class Store>
+static void check_source_is_whole(const From &whole, Store store) {
+  const Shared<To> shared;
+  From local = whole;
+  THROWS(std::range_error, restarted([&] { store(*shared, local), throw std::range_error("full"); }));
+  CHECK(local == whole && shared.copy().empty());
+}
+
+static void what_was_moved_in_is_back_whatever_way_it_went() {
+  using Plain = std::vector<int, holdfast::allocator<int>>;
+  check_source_is_whole<Plain>(Plain{1, 2, 3}, [](auto &to, auto &from) { to = std::move(from); });
+  check_source_is_whole<holdfast::vector<int>>(std::vector{1, 2, 3}, [](auto &to, auto &from) { to = std::exchange(from, {}); });
+  const auto by_parameter = [](holdfast::string &to, std::string text) { to = std::move(text); };
+  check_source_is_whole<holdfast::string>(name_of(4), [=](auto &to, auto &from) { by_parameter(to, std::move(from)); });
+  check_source_is_whole<holdfast::string>(name_of(4), [](auto &to, auto &from) { to = holdfast::string(std::exchange(from, {})); });
+  check_source_is_whole<holdfast::string>(0, [](auto &to, int) { to = std::move(read_words()[0]); });
+  check_source_is_whole<holdfast::string>(holdfast::vector<holdfast::string>(), [](auto &to, auto &spare) {
+    holdfast::vector<holdfast::string> batch{"Hudson Valley Orchards"};
+    to = std::move(batch[0]), batch.clear(), spare.swap(batch);
+  });
+}
+
+static void what_it_printed_appears_once() {
+  const Shared<long> count;
+  std::ofstream stream("stream");
+  FILE *const file = fopen("file", "w");
+  stream << '>';
+  THROWS(Loud, restarted([&] { stream << ++*count, stream.rdbuf()->sputc(';'), fputs("full;", file), throw Loud{file}; }));
+  stream << '<', stream.close(), fclose(file);
+  std::string printed;
+  CHECK(std::ifstream("stream") >> printed && printed == ">1;<");
+  CHECK(std::ifstream("file") >> printed && printed == "full;gone;");
+}
+
+static void a_call_is_undone_in_the_same_way() {
+  const Shared<holdfast::vector<long>> loads;
+  todo = {1};
+  try {
+    plain::call(&*loads, [to = &*loads] { to->push_back(todo.front()), todo.pop_front(), throw Report(name_of(3)); });
+    CHECK(false);
+  } catch (const Report &report) {
+    CHECK(report.who == name_of(3) && todo.size() == 1 && loads.copy().empty());
+  }
+}
+
+MAIN(CASE(an_exception_arrives_intact_and_leaks_nothing), CASE(one_that_owns_what_is_undone_becomes_invalid),
+     CASE(what_was_moved_in_is_back_whatever_way_it_went), CASE(what_it_printed_appears_once), CASE(a_call_is_undone_in_the_same_way))
