@@ -14,11 +14,16 @@ extern "C" {
 // Says that the allocator at this place outside the space has begun (1) or ceased (-1) to own memory in the space. Returns how many do.
 std::int64_t holdfast_plain_borrow(const void *allocator, int change) noexcept;
 void holdfast_plain_after_destruction(const void *element, std::size_t len) noexcept;
+// No valid address changes sides.
+__attribute__((const)) bool holdfast_plain_is_shared(hf_addr address) noexcept;
 // Undoes the section, which throws Invalid.
 void holdfast_plain_reject(const char *why) noexcept;
 }
 
-inline bool is_in_space(const void *at) noexcept { return reinterpret_cast<hf_addr>(at) - HF_SPACE_BASE < largest_space_bytes; }
+inline bool is_in_space(const void *at) noexcept {
+  const hf_addr address = reinterpret_cast<hf_addr>(at);
+  return address - HF_SPACE_BASE < largest_space_bytes && holdfast_plain_is_shared(address);
+}
 
 // Which of the two kinds of memory an allocator gives out.
 //

@@ -32,8 +32,10 @@ namespace holdfast::detail {
 
 // ---- What may go to another process ----
 
-// The largest space. Its addresses are never a process's own.
+// The largest space.
 inline constexpr std::uint64_t largest_space_bytes = std::uint64_t{16} << 40;
+// How many addresses from HF_SPACE_BASE on are never this process's own: those that plain pointers have reserved, or else that many.
+extern "C" std::uint64_t holdfast_space_addresses() noexcept;
 inline constexpr std::size_t largest_call_bytes = 64 << 10;
 
 template <class T>
@@ -150,7 +152,7 @@ inline bool is_mapped(std::uintptr_t page) {
 // Whether `word` is in this process's memory or, like the end of an array, just past it.
 inline bool is_address_in_process(std::uintptr_t word) {
   const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
-  if (word < page_bytes || word >> 56 != 0 || word - HF_SPACE_BASE < largest_space_bytes) return false;
+  if (word < page_bytes || word >> 56 != 0 || word - HF_SPACE_BASE <= holdfast_space_addresses()) return false;
   const std::uintptr_t page = word & -page_bytes;
   return is_mapped(page) || (word == page && is_mapped(page - page_bytes));
 }

@@ -23,6 +23,6 @@ The counters of `--coverage`, which twins share with the originals, are no longe
 The only rule that needs no look inside was built and tried: the pass marks each pure call, and a restart stops the program if one came after a write to older memory. It caught the open test. It also stopped a section that appends to a local vector and then logs a constant line,
 which is what pure functions are for. The runtime sees the same events in both programs, so no rule over those events can part them.
 
-**Test.** `what_cannot_be_undone_stops_the_program`, in its cases `pure_writes_last` and `pure_writes_in_between`. The open part: `a_pure_function_keeps_nothing_of_a_failed_try`, which is expected to fail.
+**Test.** `what_cannot_be_undone_throws_or_stops_the_program`, in its cases `pure_writes_last` and `pure_writes_in_between`. The open part: `a_pure_function_keeps_nothing_of_a_failed_try`, which is expected to fail.
 
 **Cost.** Each store to the process's memory outside the body's frames looks up a small table: 27 ns of processor time in place of 9, in one measurement on a busy machine. The refusal comes only with a restart. It also meets a pure function that merely fills an older buffer which the section has written to, though undoing that did no harm.

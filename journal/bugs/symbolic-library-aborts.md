@@ -1,7 +1,7 @@
 ---
 status: open
 kind: crashes
-summary: A plain section ends its process if it calls into a shared library that is linked with `-Bsymbolic`, or that hides the runtime's names by `--exclude-libs` or a version script. Nothing is saved.
+summary: A plain section throws `Invalid` if it calls into a shared library that is linked with `-Bsymbolic`, or that hides the runtime's names by `--exclude-libs` or a version script. Nothing is saved.
 workaround: Use `-Bsymbolic-functions` or `-fvisibility=hidden` instead.
 tests: [`a_library_that_hides_its_runtime_works_in_sections`](../../crates/ffi/tests/suite/plain/mod.rs)
 ---

@@ -41,7 +41,7 @@ struct holdfast_plain_pair {
 void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) noexcept;
 
 // What to call instead of `function`. `name` is its link name, or null for a call through a pointer. If it has no
-// twin this stops the program, unless the compiler knows that it `only_reads`.
+// twin the section throws Invalid, unless the compiler knows that it `only_reads`.
 void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept;
 
 // Each address may be in the space or in the process's own memory, and have any alignment.
@@ -81,7 +81,7 @@ void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
 // Comes before a direct call of the program's HOLDFAST_PURE functions, and begins the twin of a pure constructor or destructor.
 void holdfast_plain_before_pure() noexcept;
 
-// These come before what cannot be undone, and stop the program with `what` in the message. The second lets a
+// These come before what cannot be undone, and have the section throw Invalid with `what` in the message. The second lets a
 // write pass if the try itself made that memory, so that it vanishes with the try. The third lets the space pass too.
 [[noreturn]] void holdfast_plain_refuse(const char *what) noexcept;
 void holdfast_plain_require_private(const void *at, const char *what) noexcept;

@@ -6,6 +6,8 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_int;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, PoisonError};
 
 use crate::reserve;
@@ -124,18 +126,34 @@ unsafe impl GlobalAlloc for Heap {
 
 // These are for the runtime, and are not in the header.
 
-/// Maps the space's addresses with no access, unless the runtime in another plugin has had that done. A failure sets `errno`.
+static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Maps the space's addresses with no access, but for those that were reserved for an earlier space or by another plugin's runtime.
+/// A failure sets `errno`.
 #[unsafe(no_mangle)]
 pub extern "C" fn holdfast_reserve_addresses(len: usize) -> c_int {
-    static IS_RESERVED: Mutex<bool> = Mutex::new(false);
-    let mut is_reserved = IS_RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
-    if !*is_reserved {
-        let base = std::ptr::without_provenance_mut(holdfast::SPACE_BASE as usize);
+    static RESERVING: Mutex<()> = Mutex::new(());
+    let _alone = RESERVING.lock().unwrap_or_else(PoisonError::into_inner);
+    let reserved = RESERVED_BYTES.load(Relaxed);
+    if len > reserved {
+        let start = std::ptr::without_provenance_mut(holdfast::SPACE_BASE as usize + reserved);
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
         // SAFETY: this replaces no mapping.
-        *is_reserved = unsafe { libc::mmap(base, len, libc::PROT_NONE, flags, -1, 0) } == base;
+        if unsafe { libc::mmap(start, len - reserved, libc::PROT_NONE, flags, -1, 0) } != start {
+            return -1;
+        }
+        RESERVED_BYTES.store(len, Relaxed);
     }
-    if *is_reserved { 0 } else { -1 }
+    0
+}
+
+/// How many addresses count as the space's: the reserved ones, or without plain pointers those of the largest space.
+#[unsafe(no_mangle)]
+pub extern "C" fn holdfast_space_addresses() -> u64 {
+    match RESERVED_BYTES.load(Relaxed) {
+        0 => holdfast::MAX_SPACE_BYTES,
+        reserved => reserved as u64,
+    }
 }
 
 /// Called before a block's body runs.

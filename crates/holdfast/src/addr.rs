@@ -2,8 +2,10 @@
 
 use std::fmt;
 
-/// The address of the space's first byte. No process's own memory lies near it.
+/// The address of the space's first byte.
 pub const SPACE_BASE: u64 = holdfast_wire::space::SPACE_BASE;
+/// The length of the largest space.
+pub const MAX_SPACE_BYTES: u64 = holdfast_wire::space::MAX_SPACE_BYTES;
 /// The unit of placement and caching.
 pub const PAGE_BYTES: usize = holdfast_wire::space::PAGE_BYTES;
 

@@ -32,7 +32,7 @@ mod weak;
 
 pub use bytemuck;
 
-pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
+pub use addr::{Addr, MAX_SPACE_BYTES, PAGE_BYTES, SPACE_BASE};
 #[doc(hidden)]
 pub use bodies::{as_body, is_in_body, run_as_body};
 #[doc(hidden)]

@@ -12,7 +12,7 @@ bool needs_twin(const Function &function) {
   return !only_starts_up && !is_allocator(function);
 }
 
-// A section that calls any other function stops the program.
+// A section that calls any other function throws Invalid.
 bool can_have_twin(Function &function) {
   return !function.callsFunctionThatReturnsTwice() && !function.hasFnAttribute(Attribute::Naked) && !may_jump_to_kept_label(function);
 }

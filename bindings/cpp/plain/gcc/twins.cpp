@@ -26,7 +26,7 @@ bool needs_twin(tree function) {
   return !is_main && !only_starts_up && !is_allocator(function);
 }
 
-// A section that calls any other function stops the program. A static table of labels, or a label's address
+// A section that calls any other function throws Invalid. A static table of labels, or a label's address
 // that is kept between calls, would lead from the twin back into the original.
 bool can_have_twin(function *body) {
   if (copy_forbidden(body) || may_jump_to_kept_label(body)) return false;

@@ -72,7 +72,7 @@ void note_lack_of_twin(const std::string &function) {
 void print_report() {
   for (const auto &[line, what] : find_refusals()) {
     if (!line.file.empty()) std::fprintf(stderr, "%s:%u: ", line.file.c_str(), line.number);
-    std::fprintf(stderr, "warning: holdfast: a section that gets here stops the program, since it cannot undo %s; move it out of the "
+    std::fprintf(stderr, "warning: holdfast: a section that gets here fails, since it cannot undo %s; move it out of the "
                  "section, or into a HOLDFAST_PURE function\n", what.c_str());
   }
 }

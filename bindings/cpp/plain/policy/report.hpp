@@ -1,4 +1,4 @@
-// Warns, when a file is compiled, of what would stop the program if a section reached it.
+// Warns, when a file is compiled, of what would fail a section that reached it.
 //
 // A pass tells us what each twin calls and refuses. We follow the direct calls from the body of each section.
 // Functions go by the link names of their originals.

@@ -8,6 +8,9 @@
 #include <link.h>
 
 #include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <mutex>
 #include <utility>
 
@@ -152,8 +155,16 @@ void *find_stand_in(void *function, const char *name) {
 }
 
 [[noreturn]] void refuse_call(const char *name) {
-  const char *const readable = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
-  refuse({"a section called ", readable ? readable : name ? name : "a function through a pointer",
+  // The program has asked to end, and may have printed why.
+  for (const char *const end : {"exit", "_exit", "_Exit", "quick_exit", "err", "errx", "pthread_exit"}) {
+    if (name && std::strcmp(name, end) == 0) stop_section({"a section called ", name, ", which cannot be undone; throw instead"});
+  }
+  // On the stack, since `refuse` does not return.
+  char readable[512];
+  char *const demangled = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
+  std::snprintf(readable, sizeof readable, "%s", demangled ? demangled : name ? name : "a function through a pointer");
+  std::free(demangled);
+  refuse({"a section called ", readable,
         ", which is not instrumented and so cannot be undone. Compile it with the flags of holdfast-plain (it may not use "
         "setjmp, a static table of labels or a label's address from an earlier call, nor lie in a library that is linked with -Bsymbolic "
         "or hides the runtime's names), or call it from a HOLDFAST_PURE function"});
@@ -169,7 +180,7 @@ void before_unseen_call(const char *name) {
 }
 
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
-  if (!function) refuse({"a section called a null pointer"});
+  if (!function) stop_section({"a section called a null pointer"});
   const Symbol symbol(function);
   const bool is_through_pointer = !name;
   if (!name) name = symbol.name;

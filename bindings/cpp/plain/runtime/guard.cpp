@@ -35,7 +35,7 @@ void on_fault(int signal, siginfo_t *fault, void *context) {
     sigemptyset(&faults);
     sigaddset(&faults, signal);
     pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
-    refuse({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
+    stop_section({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
   }
   if (earlier_handler.sa_flags & SA_SIGINFO) return earlier_handler.sa_sigaction(signal, fault, context);
   if (earlier_handler.sa_handler != SIG_DFL && earlier_handler.sa_handler != SIG_IGN) {
@@ -73,15 +73,18 @@ Bytes constants_around(const void *at, std::size_t len) {
   return search.found;
 }
 
-// See module.hpp for why this is external.
+// See module.hpp for why these are external.
+std::atomic<std::uint64_t> reserved_bytes{holdfast::detail::largest_space_bytes};
 std::once_flag space_is_guarded;
 
-void guard_space() {
+void guard_space(std::uint64_t len) {
+  if (holdfast_reserve_addresses(len) != 0) {
+    const char *const advice = errno == EEXIST ? "something else is mapped there, so use a smaller space" : "lift `ulimit -v`";
+    throw Invalid("cannot reserve the space's " + std::to_string(len >> 20) + " MiB of addresses from 0x200000000000 for plain pointers (" +
+                  std::strerror(errno) + "); " + advice + ", or use holdfast::Ptr");
+  }
+  reserved_bytes = holdfast::detail::holdfast_space_addresses();
   std::call_once(space_is_guarded, [] {
-    if (holdfast_reserve_addresses(reserved_bytes) != 0) {
-      throw Invalid(std::string("cannot reserve 16 TiB of addresses for plain pointers (") + std::strerror(errno) +
-                    "); lift `ulimit -v`, or use holdfast::Ptr");
-    }
     struct sigaction handler = {};
     handler.sa_sigaction = on_fault;
     handler.sa_flags = SA_SIGINFO | SA_ONSTACK;

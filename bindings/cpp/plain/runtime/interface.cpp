@@ -6,19 +6,19 @@ namespace holdfast::plain {
 namespace {
 
 [[noreturn]] void stop_outside() {
-  refuse({"the space was used outside a section, or by a HOLDFAST_PURE function; do so inside holdfast::plain::atomically"});
+  stop_section({"the space was used outside a section, or by a HOLDFAST_PURE function; do so inside holdfast::plain::atomically"});
 }
 
 Body twin_of(Body body) {
   void *const twin = find_twin(reinterpret_cast<void *>(body));
-  if (!twin) refuse({"a section's body is not instrumented; compile and link with the flags of holdfast-plain, and keep setjmp out of it"});
+  if (!twin) stop_section({"a section's body is not instrumented; compile and link with the flags of holdfast-plain, and keep setjmp out of it"});
   return reinterpret_cast<Body>(twin);
 }
 
 }  // namespace
 
 void use(const Space &space) {
-  guard_space();
+  guard_space(hf_space_bytes(space.handle()));
   Block::use(space.handle());
   space.on_detach_ = Block::forget;
 }
@@ -38,6 +38,8 @@ hf_status holdfast_plain_execute(hf_section *section, Body body, void *call, std
   if (!twin) return holdfast::detail::declined;
   return Block::execute(section, reinterpret_cast<Body>(twin), call, {closure, closure_len}, {call, call_len}, reply);
 }
+
+bool holdfast_plain_is_shared(hf_addr address) noexcept { return is_shared(reinterpret_cast<void *>(address)); }
 
 void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside(); }
 void *holdfast_plain_root(const char *, GetRoot) noexcept { stop_outside(); }
@@ -83,6 +85,7 @@ static std::int64_t borrow(const void *allocator, int change) { return Block::cu
 static bool may_borrow(void *container) { return Block::current().may_borrow(container); }
 static void after_destruction(const void *element, std::size_t len) { Block::current().after_destruction(element, len); }
 static void before_following_ptr() {}
+static bool is_in_space(const void *at) { return is_shared(at); }
 static void reject(const char *why) { Block::current().reject(why); }
 
 static void *watch(void *outgoing, std::size_t len) {
@@ -120,6 +123,7 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_borrow", inside::borrow},
       {"holdfast_plain_may_borrow", inside::may_borrow},
       {"holdfast_plain_after_destruction", inside::after_destruction},
+      {"holdfast_plain_is_shared", inside::is_in_space},
       {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},
       {"holdfast_plain_watch", inside::watch},

@@ -1,10 +1,5 @@
 #include "strays.hpp"
 
-#include <dlfcn.h>
-#include <link.h>
-#include <unwind.h>
-
-#include <cstdio>
 #include <cstring>
 
 #include "guard.hpp"
@@ -12,39 +7,7 @@
 namespace holdfast::plain {
 
 Strays::Stray Strays::stored_here(Evidence evidence) {
-  struct Walk {
-    Stray stray;
-    std::size_t depth;
-    hf_addr first_frame;
-  } walk{{evidence, {}, {}}, 0, first_frame_};
-  const auto visit = [](_Unwind_Context *frame, void *argument) {
-    Walk &walk = *static_cast<Walk *>(argument);
-    // The callers' frames may not be fit to walk: a greenlet's first one leads into another's stack.
-    if (_Unwind_GetCFA(frame) > walk.first_frame) return _URC_END_OF_STACK;
-    walk.stray.calls[walk.depth++] = _Unwind_GetIP(frame) - 1;
-    return walk.depth < walk.stray.calls.size() ? _URC_NO_REASON : _URC_END_OF_STACK;
-  };
-  if (++count_ <= max_traced) _Unwind_Backtrace(visit, &walk);
-  return walk.stray;
-}
-
-std::string Strays::Stray::trace() const {
-  std::string command;
-  const link_map *last = nullptr;
-  for (const std::uintptr_t call : calls) {
-    Dl_info found;
-    link_map *module;
-    if (!dladdr1(reinterpret_cast<void *>(call), &found, reinterpret_cast<void **>(&module), RTLD_DL_LINKMAP)) break;
-    if (std::exchange(last, module) != module) {
-      command += command.empty() ? " addr2line -ipse '" : "; addr2line -ipse '";
-      for (const char *letter = found.dli_fname; *letter; ++letter) command += *letter == '\'' ? "'\\''" : std::string(1, *letter);
-      command += '\'';
-    }
-    char offset[24];
-    std::snprintf(offset, sizeof offset, " %#lx", call - module->l_addr);
-    command += offset;
-  }
-  return command.empty() ? "" : ". With -g, this shows the lines that stored it:" + command;
+  return {evidence, ++count_ <= max_traced ? Trace::from_here(first_frame_) : Trace(), {}};
 }
 
 void Strays::note_pointer(hf_addr at, std::uintptr_t pointer, const holdfast_plain_pointer_row &row) {

@@ -5,13 +5,12 @@
 
 #include <holdfast.h>
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <string>
 
 #include "../abi.hpp"
 #include "own_heap.hpp"
+#include "trace.hpp"
 #include "undo_log.hpp"
 
 namespace holdfast::plain {
@@ -31,13 +30,9 @@ class Strays {
   };
   struct Stray {
     Evidence evidence;
-    // The calls that led from the body to the store, the innermost first.
-    std::array<std::uintptr_t, 20> calls;
+    Trace trace;
     // For its tags.
     holdfast_plain_pointer_row row;
-
-    // The end of a message: how to find their lines.
-    std::string trace() const;
   };
 
   // Each of these two is told of a write to the space.

@@ -66,11 +66,6 @@ fn what_a_committed_section_printed_outlasts_its_process() {
 }
 
 #[test]
-fn what_a_section_cannot_undo_leaves_its_process_alive() {
-    known_issue("plain-section-aborts", "called pthread_mutex_lock", || run_limit("a_lock_works_or_throws"));
-}
-
-#[test]
 fn a_debug_build_refuses_a_step_into_the_next_block() {
     known_issue("checking-mode-misses", "!has_overrun", || {
         run_limit("a_debug_build_refuses_a_step_into_the_next_block")

@@ -1,4 +1,4 @@
-// What a section could not undo, and other misuse. Each case must stop the program. The test knows the messages.
+// What a section could not undo, and other misuse. Each case must throw or stop the program. The test knows the messages.
 #include <immintrin.h>
 #include <setjmp.h>
 #include <unistd.h>

@@ -19,3 +19,8 @@ fn an_exception_outlives_the_section_that_it_undoes() {
 fn random_sections_with_throws_and_retries_agree_with_a_local_model() {
     run_with(&["-O0", "-O2"], &["-O0", "-O2"], "cpp/containers/throws_model.cpp");
 }
+
+#[test]
+fn a_lock_throws_with_its_place_and_mpi_may_map_memory_beside_the_space() {
+    run_with(&["-O0 -g", "-O2 -g"], &["-O2 -gdwarf-4"], "cpp/containers/surroundings.cpp");
+}

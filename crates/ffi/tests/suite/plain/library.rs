@@ -31,7 +31,11 @@ fn string_streams_work_whatever_the_compiler_inlines() {
 }
 
 fn build_output(cluster: &Cluster, compiler: &str) -> PathBuf {
-    build(cluster, &format!("{compiler} -Wl,--wrap=hf_finish,--wrap=hf_outcome"), &program("cpp/plain_output.cpp"))
+    build(
+        cluster,
+        &format!("{compiler} -Wl,--wrap=hf_finish,--wrap=hf_outcome"),
+        &program("cpp/plain_output.cpp"),
+    )
 }
 
 #[test]

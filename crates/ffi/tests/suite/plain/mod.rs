@@ -63,6 +63,15 @@ fn assert_stops(cluster: &Cluster, binary: &Path, case: &str, message: &str) {
     assert!(output.status.signal() == Some(libc::SIGABRT) && explained, "{case}: {}\n{said}", output.status);
 }
 
+/// The case does not catch the exception, so the C++ library shows it.
+fn assert_throws(cluster: &Cluster, binary: &Path, case: &str, message: &str) {
+    let output = as_user(cluster, binary).arg(cluster.cluster_file()).arg(case).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let explained = said.lines().any(|line| line.contains("what():") && line.contains(message));
+    let is_invalid = said.contains("throwing an instance of 'holdfast::ErrorOf<(hf_status)5>'");
+    assert!(is_invalid && explained && said.contains("addr2line"), "{case}: {}\n{said}", output.status);
+}
+
 #[test]
 fn at_every_level_of_optimization() {
     for_each(&LEVELS, &["-O0", "-O2", "-O3 -march=native"], |cluster, compiler| {
@@ -91,16 +100,38 @@ fn with_other_options() {
 }
 
 #[test]
-fn what_cannot_be_undone_stops_the_program() {
-    let cases = [
+fn what_cannot_be_undone_throws_or_stops_the_program() {
+    let stopping = [
         ("touch_outside", "touched outside a section"),
         ("allocate_outside", "used outside a section"),
         ("touch_when_pure", "by code that is not instrumented"),
         ("section_when_pure", "cannot begin in a HOLDFAST_PURE function"),
+        ("print_and_exit", "no route for 7 trucks"),
+        ("static_from_a_global_pointer", "static variable used the space"),
+        ("static_writes_where_the_section_did", "static variable changed or kept memory"),
+        ("static_keeps_a_handed_block", "static variable changed or kept memory"),
+        ("static_from_a_global", "static variable read memory"),
+        ("static_from_an_atomic_load", "static variable read memory"),
+        ("static_from_assembly", "static variable called inline assembly"),
+        ("static_from_a_copy", "static variable read memory"),
+        ("static_from_a_library_call", "static variable called access"),
+        ("static_from_a_reading_call", "static variable called strcoll"),
+        ("static_from_the_environment", "static variable read memory"),
+        ("static_error_from_text", "static variable read memory"),
+        ("static_error_from_a_string", "static variable read memory"),
+        ("exit_thread", "called pthread_exit"),
+        ("exit_when_pure", "a thread cannot exit in a section"),
+        ("exit_past_a_destructor", "a thread cannot exit in a section"),
+        ("exit_past_an_instrumented_destructor", "a thread cannot exit in a section"),
+        ("exit_process", "called exit"),
+        ("space_is_gone", "let that Space outlive every section"),
+        ("pure_writes_last", "shares a variable with a HOLDFAST_PURE function"),
+        ("pure_writes_in_between", "shares a variable with a HOLDFAST_PURE function"),
+    ];
+    let throwing = [
         ("print", "called dprintf, which is not instrumented"),
         ("print_through_pointer", "perror, which is not instrumented"),
         ("print_to_memory", "cannot print to a FILE in memory"),
-        ("print_and_exit", "no route for 7 trucks"),
         ("lock", "called pthread_mutex_lock"),
         ("second_interface", "called hf_begin"),
         ("atomic_add", "cannot undo an atomic write"),
@@ -118,32 +149,12 @@ fn what_cannot_be_undone_stops_the_program() {
         ("table_of_labels", "table of labels"),
         ("kept_label", "label's address from an earlier call"),
         ("indirect_function", "called increment_cloned(long*), which is not instrumented"),
-        ("static_from_a_global_pointer", "static variable used the space"),
-        ("static_writes_where_the_section_did", "static variable changed or kept memory"),
-        ("static_keeps_a_handed_block", "static variable changed or kept memory"),
         ("static_from_the_space", "uses its function's variables"),
         ("static_keeps_a_block", "uses its function's variables"),
         ("static_from_a_variable", "uses its function's variables"),
         ("static_from_a_branch", "uses its function's variables"),
         ("static_sets_a_variable", "uses its function's variables"),
-        ("static_from_a_global", "static variable read memory"),
-        ("static_from_an_atomic_load", "static variable read memory"),
-        ("static_from_assembly", "static variable called inline assembly"),
-        ("static_from_a_copy", "static variable read memory"),
-        ("static_from_a_library_call", "static variable called access"),
-        ("static_from_a_reading_call", "static variable called strcoll"),
-        ("static_from_the_environment", "static variable read memory"),
-        ("static_error_from_text", "static variable read memory"),
-        ("static_error_from_a_string", "static variable read memory"),
-        ("exit_thread", "called pthread_exit"),
-        ("exit_when_pure", "a thread cannot exit in a section"),
-        ("exit_past_a_destructor", "a thread cannot exit in a section"),
-        ("exit_past_an_instrumented_destructor", "a thread cannot exit in a section"),
-        ("exit_process", "called exit"),
-        ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
-        ("pure_writes_last", "shares a variable with a HOLDFAST_PURE function"),
-        ("pure_writes_in_between", "shares a variable with a HOLDFAST_PURE function"),
     ];
     for_each(&["-O0", "-O2", "-O2 -no-pie -fno-pie"], &["-O0", "-O2"], |cluster, compiler| {
         let binary = build(cluster, compiler, &program("cpp/plain_refused.cpp"));
@@ -156,7 +167,10 @@ fn what_cannot_be_undone_stops_the_program() {
                 ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
             ]
         };
-        for (case, message) in cases.iter().chain(own_cases) {
+        for (case, message) in throwing.iter().chain(own_cases) {
+            assert_throws(cluster, &binary, case, message);
+        }
+        for (case, message) in stopping {
             assert_stops(cluster, &binary, case, message);
         }
         let other_fault = as_user(cluster, &binary).arg(cluster.cluster_file()).arg("touch_null").output();
@@ -396,7 +410,7 @@ fn across_files_and_libraries() {
                 shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
                 let binary = cluster.folder().join("linked");
                 run(cluster, &binary, &["every_part"]);
-                assert_stops(
+                assert_throws(
                     cluster,
                     &binary,
                     "foreign_part",
@@ -408,7 +422,7 @@ fn across_files_and_libraries() {
             let binary = cluster.folder().join("linked");
             shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
             if instruments_at_link {
-                assert_stops(cluster, &binary, "every_part", "add_inline(long*), which is not instrumented");
+                assert_throws(cluster, &binary, "every_part", "add_inline(long*), which is not instrumented");
                 let inputs = format!("'{parts}/library.cpp' '{parts}/main.cpp' foreign.o");
                 shell(cluster, &format!("{compiler} -rdynamic {inputs} {flags} -o linked"));
             }
@@ -469,8 +483,8 @@ fn with_an_allocator_of_its_own() {
         let source = program("cpp/plain_allocator.cpp");
         run(cluster, &build(cluster, &format!("{compiler} -O2 -DKNOWS_SIZES"), &source), &[]);
         let binary = build(cluster, &format!("{compiler} -O2"), &source);
-        assert_stops(cluster, &binary, "grow_a_block", "malloc_usable_size");
-        assert_stops(cluster, &binary, "allocate_with_no_stand_in", "called memalign");
+        assert_throws(cluster, &binary, "grow_a_block", "malloc_usable_size");
+        assert_throws(cluster, &binary, "allocate_with_no_stand_in", "called memalign");
     });
 }
 
@@ -480,7 +494,7 @@ fn with_a_pool_behind_operator_new() {
         let binary =
             build(cluster, &format!("{compiler} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
         for case in ["by_an_inner_function", "by_the_pools_name", "by_a_choice_of_pools"] {
-            assert_stops(cluster, &binary, case, "variables of the program's own allocator");
+            assert_throws(cluster, &binary, case, "variables of the program's own allocator");
         }
         run(cluster, &binary, &["from_another_pool"]);
         run(cluster, &binary, &["free_by_another_name"]);
@@ -500,8 +514,8 @@ fn with_lto_files_that_were_built_without_the_pass() {
     shell(&cluster, &link);
     let binary = cluster.folder().join("late");
     run(&cluster, &binary, &["made_before"]);
-    assert_stops(&cluster, &binary, "made_inside", "thread-local variables");
-    assert_stops(&cluster, &binary, "static_without_a_lock", "compiled with -fno-threadsafe-statics");
+    assert_throws(&cluster, &binary, "made_inside", "thread-local variables");
+    assert_throws(&cluster, &binary, "static_without_a_lock", "compiled with -fno-threadsafe-statics");
     let said = shell(&cluster, &format!("! {link} allocator.o 2>&1"));
     assert!(said.contains("operator new") && said.contains("flags of holdfast-plain"), "{said}");
 }
@@ -540,6 +554,7 @@ fn in_trouble() {
     run(&cluster, &binary, &["out_of_memory"]);
     assert_eq!(run(&cluster, &binary, &["sections_at_exit"]), "saved\nsaved\n");
     Running::start(&cluster, &binary, "a_home_is_away").finish_through_an_outage(&mut cluster);
+    Running::start(&cluster, &binary, "a_receipt_waits_out_an_outage").finish_through_an_outage(&mut cluster);
 }
 
 #[test]

@@ -150,7 +150,9 @@ enum { CHECK_GLOBALS = 1, PRINT };
 
 static void do_errand(int errand) {
   if (errand == CHECK_GLOBALS) CHECK(calls_made == 0);
-  if (errand == PRINT) call([] { perror("this cannot be undone"); });
+  if (errand != PRINT) return;
+  THROWS(holdfast::Invalid, call([] { perror("this cannot be undone"); }));
+  call([] { exit(0); });
 }
 
 static void what_cannot_be_undone_stops_only_the_caller() {

@@ -2,8 +2,6 @@
 #include <sys/wait.h>
 
 #include <fstream>
-#include <functional>
-#include <mutex>
 #include <thread>
 
 #include "common.hpp"
@@ -55,12 +53,6 @@ static void what_a_committed_section_printed_outlasts_its_process() {
   CHECK(has_receipt);
 }
 
-static void a_lock_works_or_throws() try {
-  std::mutex mutex;
-  atomically([&, lock = std::function<void()>([&] { const std::lock_guard held(mutex); })] { lock(); });
-} catch (const holdfast::Invalid &) {
-}
-
 static void a_debug_build_refuses_a_step_into_the_next_block() {
   const auto mine = ours().run([](holdfast::Section &section) {
     std::vector<holdfast::Ptr<long>> blocks(200);
@@ -77,5 +69,5 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
   CHECK(!has_overrun);
 }
 
-MAIN(CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call), CASE(a_lock_works_or_throws),
+MAIN(CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
      CASE(a_debug_build_refuses_a_step_into_the_next_block), CASE(what_a_committed_section_printed_outlasts_its_process))
