@@ -118,6 +118,14 @@ auto atomically(Body body, Access access = Mode::writing) {
   }
 }
 
+// A read-only section that is no part of the one around it, so that what it reads delays no writer and restarts nothing. It reads a
+// state of its own, which `access` may choose: it does not see the outer section's writes, and nothing checks that what it saw
+// still holds at that one's commit. Inside a plain::call it throws Invalid.
+template <class Body>
+auto snapshot_read(Body body, Access access = Mode::read_only) {
+  return atomically(std::move(body), Access::apart(access));
+}
+
 namespace detail {
 
 template <class T>

@@ -46,6 +46,11 @@ fn inner_sections_and_exceptions_keep_each_block_with_one_owner() {
     run_in_each_build("nesting");
 }
 
+#[test]
+fn a_snapshot_read_is_no_part_of_the_section_around_it() {
+    run_in_each_build("snapshot_reads");
+}
+
 fn run_limit(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, "g++ -O0", "limits");
