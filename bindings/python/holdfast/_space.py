@@ -2,15 +2,17 @@
 
 import inspect
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from types import AsyncGeneratorType, CoroutineType, GeneratorType, TracebackType
+from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
 from typing import Concatenate, ParamSpec, Self, TypeVar, overload
 from weakref import WeakSet
 
 from . import _native
-from ._errors import Invalid
+from ._errors import Conflict, Error, Fenced, Invalid, Unknown
+from ._interruptions import find_interruption, interrupts_caller
 from ._section import Section
 
 P = ParamSpec("P")
@@ -100,7 +102,7 @@ class Space:
         """Calls `body(section, ...)` and commits, retrying after conflicts, so that a return means exactly once.
 
         If the body raises, its writes are dropped. The exception comes out only if what the body read was current;
-        otherwise the body runs again.
+        otherwise the body runs again. The exception of a signal's handler or a trace function always comes out.
         """
         return _run_writing(self._native.begin(read_only=False), lambda section: body(section, *args, **kwargs))
 
@@ -164,38 +166,63 @@ def _one_try(begin: Callable[[], _native.Try]) -> Iterator[Section]:
 
 
 def _is_in_body() -> bool:
-    """It asks the stack, since greenlets share a thread. A child that was forked in a body is not inside it."""
+    """It asks the stack, since greenlets share a thread.
+
+    A child that was forked in a body is not inside it. Nor is code that has interrupted it, such as a signal's handler.
+    """
+    callees: list[FrameType] = []
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
-        if frame.f_code is _run.__code__:
-            return frame.f_locals.get("_pid") == os.getpid()
+        if frame.f_code is _call_body.__code__:
+            return frame.f_locals["pid"] == os.getpid() and not any(map(interrupts_caller, callees))
+        callees.append(frame)
     return False
+
+
+def _call_body(body: Callable[[Section], R], section: Section, pid: int) -> R:
+    """Its frame marks the body's for `_is_in_body`, which reads `pid`."""
+    return body(section)
 
 
 def _run_writing(attempt: _native.Try, body: Callable[[Section], R]) -> R:
     if _is_in_body():
         attempt.abandon()
         raise Invalid("a section within another would commit at each of its tries; pass the section on instead")
-    return _run(attempt, body)
+    return _run(attempt, body, may_write=True)
 
 
-def _run(attempt: _native.Try, body: Callable[[Section], R]) -> R:
-    """The library decides in `finish` whether to run the body again. KeyboardInterrupt and SystemExit do not ask it."""
-    _pid = os.getpid()  # For `_is_in_body`.
+def _run(attempt: _native.Try, body: Callable[[Section], R], may_write: bool = False) -> R:
+    """The library decides in `finish` whether to run the body again. It is not asked after an interruption."""
+    outer = sys.exception()
+    may_have_committed = False
     try:
-        while True:
-            try:
-                result = body(Section(attempt))
-            except Exception:
-                following = None if attempt.is_over() else attempt.finish(body_succeeded=False)
-                if following is None:
-                    raise
-            else:
-                if isinstance(result, GeneratorType | CoroutineType | AsyncGeneratorType):
-                    raise TypeError("a generator or a coroutine would run after its section; use a plain function")
-                following = attempt.finish(body_succeeded=True)
-                if following is None:
-                    return result
-            attempt = following
-    finally:
-        attempt.abandon()
+        try:
+            while True:
+                try:
+                    result = _call_body(body, Section(attempt), os.getpid())
+                except Exception as error:
+                    interruption = find_interruption(error, outer)
+                    if interruption is not None and interruption is not error and isinstance(error, Conflict | Fenced):
+                        # The body met this as it tidied up.
+                        raise interruption from None
+                    if interruption is not None or attempt.is_over():
+                        raise
+                    following = attempt.finish(body_succeeded=False)
+                    if following is None:
+                        raise
+                else:
+                    if isinstance(result, GeneratorType | CoroutineType | AsyncGeneratorType):
+                        raise TypeError("a generator or a coroutine would run after its section; use a plain function")
+                    may_have_committed = may_write
+                    following = attempt.finish(body_succeeded=True)
+                    if following is None:
+                        return result
+                    may_have_committed = False
+                attempt = following
+        finally:
+            attempt.abandon()
+    except Error as error:
+        # The commit's own error has left no frame, since `finish` is native. Any other is about another section.
+        if may_have_committed and error.__traceback__ and error.__traceback__.tb_next:
+            raise Unknown(f"the commit was interrupted by code that raised {error!r}, and may have happened") from error
+        raise

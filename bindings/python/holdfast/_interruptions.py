@@ -1,0 +1,96 @@
+"""Telling a body from the code that the interpreter runs in the middle of it.
+
+Signal handlers, finalizers, the garbage collector's callbacks and trace functions run on the body's stack, as if it had
+called them. Python marks none of their frames, but it gives each kind arguments that no body would pass.
+"""
+
+import inspect
+import itertools
+import signal
+import sys
+import weakref
+from collections.abc import Iterator
+from traceback import walk_tb
+from types import FrameType
+
+_TRACE_EVENTS = {"call", "line", "return", "exception", "opcode", "c_call", "c_return", "c_exception"}
+
+
+def interrupts_caller(frame: FrameType) -> bool:
+    """Whether the interpreter began this running frame of its own accord."""
+    return _is_callback(frame) or _is_finalizer(frame)
+
+
+def find_interruption(error: BaseException, outer: BaseException | None) -> BaseException | None:
+    """The exception that came from outside a body, if the body's `error` is one or has come of one.
+
+    `outer` was being handled before the body began.
+    """
+    for link in _history(error, outer):
+        is_request_to_stop = not isinstance(link, Exception | GeneratorExit)
+        if is_request_to_stop or any(_is_callback(frame) for frame in _callees(link)):
+            return link
+    return None
+
+
+def _callees(error: BaseException) -> Iterator[FrameType]:
+    """The frames that it has left. The first of a traceback is the one that caught it."""
+    return (frame for frame, _ in itertools.islice(walk_tb(error.__traceback__), 1, None))
+
+
+def _history(error: BaseException | None, outer: BaseException | None = None) -> Iterator[BaseException]:
+    due, seen = [error], {id(None), id(outer)}
+    while due:
+        link = due.pop()
+        if link is not None and id(link) not in seen:
+            seen.add(id(link))
+            yield link
+            due += [link.__context__, link.__cause__]
+            if isinstance(link, BaseExceptionGroup):
+                due += link.exceptions
+
+
+def _arguments(frame: FrameType) -> list[object]:
+    """The positional ones, as they are now."""
+    code, variables = frame.f_code, frame.f_locals
+    named = [variables.get(name) for name in code.co_varnames[: code.co_argcount]]
+    has_rest = code.co_flags & inspect.CO_VARARGS
+    rest = variables.get(code.co_varnames[code.co_argcount + code.co_kwonlyargcount]) if has_rest else None
+    return [*named, *rest] if type(rest) is tuple else named
+
+
+def _is_callback(frame: FrameType) -> bool:
+    """A signal's handler or a trace function, which are given the frame that they interrupt."""
+    caller = frame.f_back
+    if caller is None:
+        return False
+    for first, second in itertools.pairwise(_arguments(frame)):
+        is_handler = second is caller and issubclass(type(first), int)
+        is_tracer = first is caller and type(second) is str and second in _TRACE_EVENTS
+        if is_handler or is_tracer:
+            return True
+    return _is_handler_without_its_frame(frame)
+
+
+def _is_handler_without_its_frame(frame: FrameType) -> bool:
+    """Some begin with `del signum, frame`, and some walk up the stack by that variable."""
+    code, variables = frame.f_code, frame.f_locals
+    parameters = code.co_varnames[: code.co_argcount + bool(code.co_flags & inspect.CO_VARARGS)]
+    has_deleted = any(name not in variables for name in parameters)
+    numbers = {argument for argument in _arguments(frame) if type(argument) in (int, signal.Signals)}
+    if len(parameters) >= 2 and parameters[-1].endswith("frame") and parameters[-1] not in variables:
+        return True
+    suspects = signal.valid_signals() if has_deleted else signal.valid_signals() & numbers
+    return any(getattr(signal.getsignal(number), "__code__", None) is code for number in suspects)
+
+
+def _is_finalizer(frame: FrameType) -> bool:
+    """Or a callback of the collector's. The exceptions of these go nowhere."""
+    if frame.f_code.co_name == "__del__":
+        return True
+    closings = (link.__traceback__ for link in _history(sys.exception()) if isinstance(link, GeneratorExit))
+    if any(traceback and traceback.tb_frame is frame for traceback in closings):
+        return True
+    last = next(reversed(_arguments(frame)), None)
+    is_dead_reference = issubclass(type(last), weakref.ref) and weakref.ref.__call__(last) is None  # type: ignore[arg-type]
+    return is_dead_reference or (type(last) is dict and last.keys() >= {"generation", "uncollectable"})
