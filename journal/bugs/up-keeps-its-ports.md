@@ -1,7 +1,7 @@
 ---
 status: open
 kind: crashes
-summary: A folder of `holdfast up` does not start while another program has one of its ports. That includes its own copy, if the cluster was at level 1 or `--port` names the same ports.
+summary: A folder of `holdfast up` does not start while another program has one of its ports. That includes its own copy, if `--port` names the same ports.
 workaround: Stop that program, or start a copy of the folder.
 tests: [`a_folder_starts_although_another_program_has_taken_its_port`](../../crates/cli/tests/commands/up.rs)
 ---

@@ -3,7 +3,6 @@
 use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
-use holdfast_wire::levels::Level;
 
 use crate::{Digest, GroupState, Holdup, NodeState, Status};
 
@@ -171,17 +170,8 @@ impl Status {
             format!("holdfast node --cluster {file} --id {id} --dir DIR")
         };
         self.write_halts(f, most)?;
-        if self.groups().any(|(_, group)| group.state == GroupState::Lost) {
-            // At level 1 no node may say so, since a command of release 0.2 could not read that.
-            let may_be_untold = self.level == Level::FIRST.number()
-                && !self.salvage
-                && self.nodes.iter().any(|it| it.newest_level > Some(Level::FIRST));
-            if may_be_untold {
-                writeln!(f, "  If the nodes' logs say that they \"last served from another directory\":")?;
-            }
-            if may_be_untold || self.has_former_directory {
-                writeln!(f, "{FORMER_DIRECTORIES}")?;
-            }
+        if self.has_former_directory && self.groups().any(|(_, group)| group.state == GroupState::Lost) {
+            writeln!(f, "{FORMER_DIRECTORIES}")?;
         }
         if !self.unresolved.is_empty() {
             let (nodes, ids) = (plural(self.unresolved.len(), "node"), ids(&self.unresolved));

@@ -7,7 +7,6 @@ use anyhow::{Context, ensure};
 use holdfast_admin::{NodeState, Operator, Status, Survey};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
-use holdfast_wire::levels::Level;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, View};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
@@ -138,7 +137,7 @@ fn resize(
         survey.view.duty(*node) == Duty::Removed && joining.iter().any(|it| it.address == info.address)
     };
     let returning = Vec::from_iter((0..).zip(survey.view.nodes.iter()).filter(returns).map(|(node, _)| node));
-    if !returning.is_empty() && survey.view.level.required >= Level::SECOND {
+    if !returning.is_empty() {
         survey.view.resize(file.layout.replicas, joining, leaving).map_err(anyhow::Error::msg)?;
         // No file has this before the nodes are back. Ours is ahead of the view if every directory was put back.
         file.ordered_at = file.ordered_at.max(survey.view.ordered_at) + 1;
@@ -213,7 +212,7 @@ fn update_file(cluster: &ClusterOption, first_read: &ClusterFile, view: &View) -
     let removed =
         Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));
     let ordered_at = view.ordered_at.max(first_read.ordered_at);
-    let is_later = view.level.required >= Level::SECOND && ordered_at > file.ordered_at;
+    let is_later = ordered_at > file.ordered_at;
     if is_later {
         file.ordered_at = ordered_at;
     }

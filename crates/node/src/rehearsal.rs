@@ -14,7 +14,7 @@ use holdfast_server::node::{Node, Readiness};
 use holdfast_storage::Identity;
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError};
 use holdfast_wire::Role;
-use holdfast_wire::levels::LEVELS;
+use holdfast_wire::levels::{LEVELS, Mismatch};
 use holdfast_wire::view::orders::Duty;
 
 use crate::note::NoteFile;
@@ -37,6 +37,10 @@ pub fn rehearse(options: &Options) -> Result<(), Error> {
     cluster.require(Role::Node(options.id)).map_err(EndpointError::from)?;
     let note = NoteFile::peek(&options.dir);
     LEVELS.check_required(note.level).map_err(Error::Level)?;
+    // Its peers run on, and it must read what they write.
+    if note.level.written < LEVELS.oldest {
+        return Err(Error::Level(Mismatch::TooNew(LEVELS, note.level.written)));
+    }
     if !(Identity { cluster: u128::from_be_bytes(cluster.id.0), node: options.id }).has_claimed(&options.dir)
     {
         return Err(Error::OtherDirectory(options.dir.clone()));

@@ -1,11 +1,11 @@
-"""A program of this release with a read-only key attaches to a cluster of 0.2.0, which is then upgraded as the guide says.
+"""A program of this release with a read-only key attaches to a cluster of 0.3.0, which is then upgraded as the guide says.
 It must keep its epoch. In the control it has a program's key."""
 from cases.viewers import Viewer, grant
 from lab import *
 
 
 def main(turn):
-    use(second_release())
+    use(previous_release())
     cluster = Cluster(3, homes=3).found()
     grant(cluster)
     use(PROJECT)

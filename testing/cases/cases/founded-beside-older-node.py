@@ -1,4 +1,4 @@
-"""A new cluster's nodes start together, and one of them is of 0.2.0. Each try has another one. The cluster must serve, and be upgraded as any
+"""A new cluster's nodes start together, and one of them is of 0.3.0. Each try has another one. The cluster must serve, and be upgraded as any
 other. In the control all are of this release."""
 from lab import *
 
@@ -8,7 +8,7 @@ TRIES = 3
 def main(older: int) -> None:
     cluster = Cluster(3, homes=3)
     for node in range(3):
-        use(second_release() if node == older and FAULT else PROJECT)
+        use(previous_release() if node == older and FAULT else PROJECT)
         cluster.start(node)
     use(PROJECT)
     promise(cluster.is_healthy(30), f"the cluster does not serve, and these nodes have ended: {cluster.exited()}")

@@ -1,4 +1,4 @@
-"""A real cluster of 0.2.0, with the key files that it granted, is upgraded under load, goes back, and is upgraded for good.
+"""A real cluster of 0.3.0, with the key files that it granted, is upgraded under load, goes back, and is upgraded for good.
 Programs of both releases count all the while. None may fail, and no count may be lost or made twice."""
 from lab import *
 
@@ -35,24 +35,24 @@ def main(turn):
         done = cluster.command(f"{line} --timeout 180", 200)
         promise(done.returncode == 0 and cluster.is_healthy(120), f"`{line}` has failed: {done.stdout}")
 
-    install(second_release())
+    install(previous_release())
     cluster = Cluster(3, homes=3)
     for grant in "node --id 0,1,2 --out nodes.toml", "program --out program.toml":
         need(cluster.command(f"grant {grant}").returncode == 0, "a grant failed")
     for id in range(3):
         cluster.lines[id] = [*on(id), Path.cwd() / "holdfast", "node", "--cluster", "nodes.toml", "--id", str(id), "--dir", cluster.dir(id)]
     cluster.start_again(0, 1, 2)
-    need(cluster.is_healthy(120), "0.2.0 did not become healthy")
-    old, new = Counter(second_release(), "older"), Counter(PROJECT, "newer")
+    need(cluster.is_healthy(120), "0.3.0 did not become healthy")
+    old, new = Counter(previous_release(), "older"), Counter(PROJECT, "newer")
     promise(cluster.command("upgrade --finish --timeout 0").returncode, "an upgrade that has not begun is called done")
-    for release in PROJECT, second_release(), PROJECT:
+    for release in PROJECT, previous_release(), PROJECT:
         install(release)
         order("restart")
         old.goes_on()
         new.goes_on()
     counts = old.stop()
     order("upgrade --finish")
-    promise(within(60, lambda: cluster.status()["level"] == 2), "the cluster is not at level 2")
+    promise(within(60, lambda: cluster.status()["level"] == 3), "the cluster is not at level 3")
     new.goes_on()
     counts += new.stop()
     cluster.kill(0, 1, 2)

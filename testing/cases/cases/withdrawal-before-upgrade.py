@@ -1,4 +1,4 @@
-"""Under 0.2.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
+"""Under 0.3.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
 the time of trust, while the third is dark. That is one old disk, so the write must not be lost. In the control it keeps its own disk.
 In the second try the cluster has run this release before, and has gone back."""
 from lab import *
@@ -12,9 +12,9 @@ def start(cluster: Cluster, node: int) -> None:
 
 
 def main(turn: int) -> None:
-    use(second_release())
+    use(previous_release())
     cluster = Cluster(5, homes=1).found()
-    for release in [PROJECT, second_release()] * turn:
+    for release in [PROJECT, previous_release()] * turn:
         use(release)
         for node in range(5):
             cluster.kill(node, by=signal.SIGTERM)

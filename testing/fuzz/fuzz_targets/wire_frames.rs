@@ -35,7 +35,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         process: Default::default(),
         registered_at: None,
         is_command: false,
-        levels: Default::default(),
+        levels: holdfast_wire::levels::LEVELS,
         level: Default::default(),
     };
     for body in whole.0 {

@@ -33,11 +33,14 @@ pub fn recode<T: Serialize + DeserializeOwned + Debug>(bytes: &[u8]) -> Option<S
     Some(Sample(format!("{value:?}"), again))
 }
 
-/// Panics unless this build reads and writes the samples of each level that it speaks as they are.
+/// Panics unless this build reads and writes the samples of each level as they are. Below the levels that it speaks, only stored types have any.
 /// Those of an unreleased level may be out of date, and the test then counts as skipped.
 pub fn check(name: &str, recode: Recode) {
-    for level in LEVELS.oldest.number()..=LEVELS.newest.number() {
+    for level in 1..=LEVELS.newest.number() {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("levels/{level}/{name}.txt"));
+        if level < LEVELS.oldest.number() && !path.exists() {
+            continue;
+        }
         let is_open = CHANGELOG.contains(&format!("(level {level}), not yet released"))
             && CHANGELOG.matches(&format!("(level {level})")).count() == 1;
         if env::var_os("UPDATE_GOLDEN").is_some() {

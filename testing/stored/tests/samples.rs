@@ -60,7 +60,7 @@ fn its_cluster_opens_whole(commit: &str) {
         assert!((confirmed..=confirmed + 1).contains(made), "{made} transfers of {confirmed} confirmed");
     }
 
-    assert_eq!(version_of_a_new_map(&space), 2, "release 0.2.0 must read it until the upgrade is finished");
+    assert_eq!(version_of_a_new_map(&space), 3, "release 0.3.0 must read it until the upgrade is finished");
 
     // New entries behind old ones, and a copy of old state.
     for (teller, made) in (0..).zip(&mut counts) {
@@ -78,6 +78,12 @@ fn its_cluster_opens_whole(commit: &str) {
     let space = attach(&cluster);
     assert_eq!(check(&space).unwrap(), counts);
     use_up(&space).unwrap();
+}
+
+#[test]
+fn the_directories_and_the_backup_of_release_0_3_open_whole() {
+    its_cluster_opens_whole("3d4daf35");
+    its_backup_opens_whole("3d4daf35");
 }
 
 #[test]

@@ -19,8 +19,6 @@ use crate::seal;
 const OWNER_FILE: &str = "up.json";
 /// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
 const IN_USE_FILE: &str = "in-use";
-/// The cluster is past level 1, so no program of release 0.2 attaches to it. Those refuse a file with new addresses.
-const MOVABLE_FILE: &str = "up.movable";
 /// An `up` that has just let go of its folder may have yet to let go of the name.
 const TRIES_FOR_NAME: u32 = 20;
 /// Half of the time for which `holdfast down` waits. The one that has the turn may be suspended.
@@ -63,8 +61,7 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyho
         if relation == Relation::Copy || owner.was_not_moved_to(dir)? {
             tracing::warn!("this is a copy of {}, whose keys do not open it", original.display());
             let nodes = file.nodes();
-            let may_move = dir.join(MOVABLE_FILE).exists()
-                && nodes.iter().all(|it| it.machine() == loopback(0).machine());
+            let may_move = nodes.iter().all(|it| it.machine() == loopback(0).machine());
             match may_move && port.is_none_or(|it| loopback(it) != nodes[0]) {
                 true => file.set_apart_at(super::addresses(port, nodes.len())?),
                 false => file.draw_own_secret(),
@@ -88,12 +85,6 @@ fn in_use_files(dir: &Path) -> impl Iterator<Item = PathBuf> {
 
 pub fn note_in_use(dir: &Path) {
     in_use_files(dir).for_each(|path| _ = File::create(path));
-}
-
-pub fn note_level(dir: &Path, level: u32) {
-    if level > 1 {
-        let _ = File::create(dir.join(MOVABLE_FILE));
-    }
 }
 
 /// Gives the files of nodes that have ended a time which they never had while those ran. Nodes write in place, and the second pass

@@ -18,7 +18,6 @@ use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
 use holdfast_admin::{NodeState, PortBook, Status, SurveyError, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::layout::NodeInfo;
-use holdfast_wire::levels::LEVELS;
 use holdfast_wire::{Layout, NodeId};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -109,7 +108,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .try_for_each(|node| nodes.start(node).with_context(|| format!("cannot start node {node}")))
         .and_then(|()| wait_healthy(&file, &mut nodes, &stop))
         .inspect_err(|_| stop_nodes(&mut nodes, &file, &handle, &lock))?;
-    copied::note_level(&args.dir, status.level);
     let verdict = status.verdict();
     // The first start has only now made the directories.
     copied::note_in_use(&args.dir);
@@ -170,8 +168,6 @@ fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
         cells: Default::default(),
     })?;
     file.save(&path)?;
-    // The founding requires this level, which `status` may show only after the cluster is healthy.
-    copied::note_level(&args.dir, LEVELS.newest.number());
     Ok(file)
 }
 

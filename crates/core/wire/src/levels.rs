@@ -12,7 +12,7 @@ pub const LEVELS: Levels = match cfg!(feature = "next-level") {
     false => RELEASED,
     true => Levels { oldest: RELEASED.newest, newest: Level(RELEASED.newest.0 + 1) },
 };
-const RELEASED: Levels = Levels { oldest: Level::FIRST, newest: Level::SECOND };
+const RELEASED: Levels = Levels { oldest: Level::SECOND, newest: Level::THIRD };
 
 /// The release that this build is of, for the operator.
 pub const RELEASE: &str = match cfg!(feature = "next-level") {
@@ -29,6 +29,8 @@ impl Level {
     pub const FIRST: Level = Level::new(1);
     /// That of release 0.3.
     pub const SECOND: Level = Level::new(2);
+    /// That of release 0.4.
+    pub const THIRD: Level = Level::new(3);
 
     /// Levels are numbered from 1.
     pub const fn new(number: u8) -> Level {
@@ -83,6 +85,11 @@ impl Levels {
     /// The level that such a release writes at. It is above the cluster's only if the whole cluster was stopped, and skipped a release.
     pub fn written(self, in_force: InForce) -> Level {
         in_force.written.max(self.oldest)
+    }
+
+    /// What a node of such a release assumes of a cluster that is yet to be founded. So an older one writes what it can read.
+    pub fn before_founding(self) -> InForce {
+        InForce { written: self.oldest, required: self.oldest }
     }
 
     /// Fails if the cluster has left such a release behind.

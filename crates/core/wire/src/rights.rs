@@ -2,7 +2,6 @@
 
 use crate::copies::process_of;
 use crate::ids::Peer;
-use crate::levels::Level;
 use crate::message::{HomeRequest, Message, RootRequest, When};
 use crate::role::Role;
 use crate::time::Time;
@@ -56,9 +55,8 @@ fn may_speak_for_another(reader: Peer, message: &Message, view: &View) -> bool {
         _ => return false,
     };
     let Some(holder) = view.computes.get(&epoch) else { return epoch >= view.next_epoch };
-    // The names that release 0.2 gives say nothing of the key.
-    let has_other_key = view.level.written >= Level::SECOND
-        && epoch > view.last_early_reader
+    // The names that release 0.2 gave say nothing of the key.
+    let has_other_key = epoch > view.last_early_reader
         && matches!(reader, Peer::Compute(name) if process_of(name) != process_of(holder.peer));
     has_other_key || Peer::Compute(holder.peer).role() != Role::ReadOnly
 }
@@ -123,6 +121,7 @@ fn rank_at_root(request: &RootRequest) -> Rank {
 mod tests {
     use super::*;
     use crate::layout::{Layout, NodeInfo};
+    use crate::levels::Level;
     use crate::message::{Beat, decode, encode};
     use crate::view::{Change, ComputeView};
 

@@ -10,7 +10,6 @@
 
 use std::hash::Hasher;
 
-use holdfast_wire::levels::Level;
 use rand::Rng;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -42,9 +41,7 @@ pub async fn create(
         _ => Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?,
     };
     map.expect(Kind::Map)?;
-    if section.attempt.required_level() >= Level::SECOND {
-        map = map.shrinking();
-    }
+    map = map.shrinking();
     // At half full, about one bucket in fifty has overflowed.
     let half_bucket = (bucket_bytes(&map) - HEADER_BYTES) / map.entry_bytes() / 2;
     map.count = expected.div_ceil(half_bucket as u64).max(MIN_FIRST_BUCKETS);

@@ -118,7 +118,9 @@ impl Hello {
         let version = message::decode::<u32>(body).map_or(0, |(version, _)| version);
         match message::decode::<Hello>(body) {
             Ok((other, _)) if version == self.wire_version && other.cluster == self.cluster => {
-                let level = self.level.join(other.level);
+                // What a node has assumed before the founding says nothing of a cluster that exists.
+                let is_assumed = !self.history.is_founded() && other.history.is_founded();
+                let level = if is_assumed { other.level } else { self.level.join(other.level) };
                 self.levels.check_reads(other.levels, level).map_err(Refusal::OwnLevel)?;
                 other.levels.check_reads(self.levels, level).map_err(Refusal::ItsLevel)?;
                 Ok(other)

@@ -17,7 +17,7 @@ use std::time::Duration;
 use holdfast_overlay::Uplink;
 use holdfast_wire::copies::Voice;
 use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
-use holdfast_wire::levels::{LEVELS, Level};
+use holdfast_wire::levels::LEVELS;
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
 use holdfast_wire::time::{Now, Uptime};
 use holdfast_wire::view::View;
@@ -354,8 +354,7 @@ impl Membership {
 
     /// A reader's beats are dropped under any key but the one that the root knows it by.
     fn prove(&mut self, clock: &Clock, router: &mut Router) {
-        let is_checked =
-            !Peer::Compute(self.voice.name).is_trusted() && router.view().level.written >= Level::SECOND;
+        let is_checked = !Peer::Compute(self.voice.name).is_trusted();
         let is_unheard =
             clock.since(self.beaten_at) > LEADER_SILENCE && self.voice.until.is_multiple_of(BEATS_PER_PROOF);
         if let Some(epoch) = self.epoch.filter(|&epoch| is_checked && (epoch > self.proved || is_unheard)) {

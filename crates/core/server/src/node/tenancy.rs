@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use holdfast_wire::ids::GroupId;
-use holdfast_wire::levels::Level;
 use holdfast_wire::status::Setback;
 use holdfast_wire::tenure::{ByGroup, Tenancy};
 
@@ -54,13 +53,13 @@ impl Node {
         self.replicas.values().map(|it| it.members().view_version).fold(self.cx.view.version, u64::max)
     }
 
-    /// For the operator, whose command must be able to read it.
+    /// For the operator.
     pub(super) fn tenancy_setback(&self) -> Option<(GroupId, Setback, u32)> {
         let is_former = |group| self.tenancies().of(group) == Tenancy::Former;
         let (group, setback) = match self.groups_awaiting_marker().next() {
             Some(group) => (group, Setback::AwaitsMarker),
             None => (self.replicas.iter().find(|&(group, _)| is_former(group))?.0, Setback::OtherDirectory),
         };
-        (self.cx.identity.note.level.written >= Level::SECOND).then_some((group, setback, 1))
+        Some((group, setback, 1))
     }
 }

@@ -116,7 +116,7 @@ impl Members {
     ) -> Option<RootReply> {
         let holder = state.view.computes.get(&epoch)?.peer;
         let are_readers = [holder, peer].iter().all(|&name| !Peer::Compute(name).is_trusted());
-        if are_readers && state.view.level.written >= Level::SECOND {
+        if are_readers {
             match (state.secrets.get(&epoch), process_of(peer) == process_of(holder)) {
                 (None, true) => {
                     if !std::mem::replace(&mut self.members.entry(epoch).or_default().has_told_secret, true) {

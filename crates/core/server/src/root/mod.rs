@@ -64,7 +64,7 @@ struct State {
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
     silences: silences::Steps,
-    /// Those of live epochs. They are stored behind the rest, if there are any, and so never at level 1.
+    /// Those of live epochs. They are stored behind the rest, if there are any.
     #[serde(skip)]
     secrets: BTreeMap<Epoch, u64>,
     #[serde(skip)]

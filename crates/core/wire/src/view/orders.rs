@@ -92,7 +92,7 @@ pub enum Step {
     TrustDisks(bool),
     /// Finishes an upgrade: the releases that do not speak this [level](crate::levels) are refused for good.
     Require(Level),
-    /// Keeps out the programs that may write, and has those fenced that are in. It takes level 2.
+    /// Keeps out the programs that may write, and has those fenced that are in.
     Close,
     /// Lets them in again.
     Open,
@@ -221,9 +221,7 @@ impl View {
                 Step::Assign(node, _) | Step::GiveUp { node, .. } => node < nodes,
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } | Step::TrustDisks(_) => true,
-                Step::Require(_) => true,
-                // It need not be written yet, which would take every node. An older release is refused from then on.
-                Step::Close | Step::Open => self.level.required >= Level::SECOND,
+                Step::Require(_) | Step::Close | Step::Open => true,
             })
     }
 

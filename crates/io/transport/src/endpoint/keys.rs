@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::keys::{self, Bar, Cutoffs, KeyId, KeyMessage, KeyReport, Revocations, Withdrawals};
-use holdfast_wire::levels::Level;
 use holdfast_wire::{Message, Peer, Role};
 
 use super::{Endpoint, Event, Key};
@@ -168,8 +167,8 @@ impl Endpoint {
             return;
         }
         let Withdrawals { mut revocations, cutoffs } = self.keyring.withdrawn.clone();
-        // A marker may have some although the directories have gone back to level 1. They come first, since the revocations may end a removal.
-        if !cutoffs.is_empty() && self.level().required >= Level::SECOND {
+        // They come first, since the revocations may end a removal.
+        if !cutoffs.is_empty() {
             self.tell(peer, KeyMessage::Cutoffs(cutoffs));
         }
         if revocations != Revocations::default() {

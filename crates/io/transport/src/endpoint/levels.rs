@@ -50,6 +50,11 @@ impl Endpoint {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn hello(&self) -> &Hello {
+        &self.hello
+    }
+
     /// For tests: greets as another release would.
     #[doc(hidden)]
     pub fn pretend_levels(&mut self, levels: Levels) {

@@ -1,9 +1,12 @@
 //! Who may link to whom, by their releases and the cluster's level.
 
 use holdfast_wire::Peer;
+use holdfast_wire::identity::History;
 use holdfast_wire::levels::{InForce, Level, Levels, Mismatch};
+use holdfast_wire::message::encode;
 
 use super::{Process, cluster, deliver, numbered, run};
+use crate::greeting::Hello;
 use crate::{Event, Refusal};
 
 const OLD: Levels = speaking(1, 1);
@@ -60,6 +63,21 @@ fn a_release_that_cannot_read_the_clusters_level_is_told_why() {
         let mut program = of(Process::compute(&cluster), dials, at(1, 1));
         assert_eq!(refusal(&mut node, &mut program), Refusal::OwnLevel(why));
     }
+}
+
+#[test]
+fn what_a_founder_assumes_lets_in_older_founders_and_no_older_cluster() {
+    let cluster = cluster(2);
+    let mut founder = of(Process::node(&cluster, 1), NEWER, NEWER.before_founding());
+    let mut older = of(Process::node(&cluster, 0), NEW, at(1, 1));
+    deliver(&mut founder, &mut older);
+    assert_eq!(older.endpoint.level(), at(2, 2));
+
+    let own = Hello { levels: NEWER, level: NEWER.before_founding(), ..founder.endpoint.hello().clone() };
+    let history = History::default().branch(7);
+    let mut body = Vec::new();
+    encode(&Hello { history, levels: NEW, level: at(1, 1), ..own.clone() }, &mut body);
+    assert_eq!(own.read_other(&body).err(), Some(Refusal::OwnLevel(Mismatch::TooNew(NEWER, Level::FIRST))));
 }
 
 #[test]

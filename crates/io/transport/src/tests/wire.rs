@@ -72,7 +72,7 @@ fn say_hello(
             registered_at: None,
             process: None,
             is_command: false,
-            levels: Default::default(),
+            levels: holdfast_wire::levels::LEVELS,
             level: Default::default(),
         },
     );
