@@ -150,6 +150,8 @@ pub enum Seen {
     WokenByChange,
     /// At the end, each home's replicas were found to hold the same.
     ReplicasCompared,
+    /// A read met a cold page. Only runs that evict pages have any.
+    PageFault,
     // Calls, which only some kinds of run make.
     /// A call that ran in its caller's thread was turned away from a busy line.
     CallMetBusyLine,
@@ -202,9 +204,11 @@ impl Coverage {
         self.0[seen as usize] += 1;
     }
 
-    /// What was never counted, and so was not tested. Calls are left out.
+    /// What was never counted, and so was not tested. Calls and page faults are left out.
     pub fn never_seen(&self) -> Vec<Seen> {
-        Seen::iter().filter(|&seen| self[seen] == 0 && !seen.needs_calls()).collect()
+        Seen::iter()
+            .filter(|&seen| self[seen] == 0 && !seen.needs_calls() && seen != Seen::PageFault)
+            .collect()
     }
 
     /// The same, of calls.

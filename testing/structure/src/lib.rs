@@ -17,12 +17,16 @@ use serde_json::Value;
 use self::graph::{Graph, find_circle};
 
 /// The core's crates, lowest first, each with those of them that it may use.
-const CORE: [(&str, &[&str]); 6] = [
+const CORE: [(&str, &[&str]); 7] = [
     ("holdfast-wire", &[]),
     ("holdfast-peers", &["holdfast-wire"]),
     ("holdfast-overlay", &["holdfast-wire"]),
+    ("holdfast-pages", &["holdfast-wire"]),
     ("holdfast-replication", &["holdfast-wire", "holdfast-peers"]),
-    ("holdfast-server", &["holdfast-wire", "holdfast-peers", "holdfast-overlay", "holdfast-replication"]),
+    (
+        "holdfast-server",
+        &["holdfast-wire", "holdfast-peers", "holdfast-overlay", "holdfast-pages", "holdfast-replication"],
+    ),
     ("holdfast-client", &["holdfast-wire", "holdfast-peers", "holdfast-overlay"]),
 ];
 

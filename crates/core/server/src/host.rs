@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_overlay::Departures;
+use holdfast_pages::Graveyard;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
@@ -13,7 +14,6 @@ use holdfast_wire::timers::Timers;
 use holdfast_wire::view::forcing::LEAP_OF_A_LOSS;
 
 use crate::config::Config;
-use crate::graveyard::Graveyard;
 
 /// Constant fences skip half as many.
 const MAX_STAMPS_PER_S: u64 = 1 << 20;

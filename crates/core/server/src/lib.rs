@@ -13,7 +13,6 @@
 #![deny(missing_docs)]
 
 mod config;
-mod graveyard;
 mod home;
 mod host;
 mod machine;

@@ -37,3 +37,12 @@ pub fn warm<T>(buffer: &Vec<T>, places: std::ops::Range<usize>) {
     let bytes = places.end.min(buffer.capacity()).saturating_sub(places.start) * size_of::<T>();
     prefetch_to_write(buffer.as_ptr().wrapping_add(places.start).cast(), bytes.min(MAX_BYTES));
 }
+
+/// For the last item of a list that grows. The next atomic instruction would wait for a store to cold memory.
+#[inline]
+pub fn warm_successors<T>(last: Option<&T>) {
+    const ITEMS_AHEAD: usize = 4;
+    if let Some(last) = last {
+        prefetch_to_write(std::ptr::from_ref(last).wrapping_add(ITEMS_AHEAD).cast(), size_of::<T>());
+    }
+}

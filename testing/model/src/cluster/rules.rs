@@ -15,7 +15,7 @@ pub enum Rule {
     /// A proposal may lie above the ceiling, so the ceiling alone is no place to start.
     NewLeaderTakesAStamp,
 
-    // home/leader/answers.rs and home/versions.rs
+    // home/leader/answers.rs and pages/src/versions.rs
     /// A leader promises only times that its clock has reached, so that its proposals come after them.
     PromisesStopAtTheClock,
     /// The write may commit at its proposal, so the old bytes are vouched for only before that.

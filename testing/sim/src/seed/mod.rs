@@ -65,6 +65,8 @@ pub struct Options {
     pub calls: bool,
     /// In storms, a try of a few ops counts as wide, and is enacted in steps.
     pub steps: bool,
+    /// Pages keep being evicted, and reads wait for their page-ins.
+    pub paging: bool,
     /// See `restores`.
     pub restores: bool,
     /// See `copies`.
@@ -136,7 +138,11 @@ pub fn run(seed: u64, options: Options) -> Run {
         load.calls = Some(Calls::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime)));
         load.scribblers = load.scribblers.max((seed / 4 % 2) as u16);
     }
+    setup.page_in_delay = options.paging.then_some(setup.disk_latency);
     let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
+    if options.paging {
+        world.keep_evicting(20 * MILLI + 16 * setup.disk_latency);
+    }
     world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));
     world.operator = Operator::draw(seed).filter(|_| regime == Regime::Storm);
     if options.wide {

@@ -23,6 +23,7 @@ mod names;
 mod network;
 mod operator;
 mod oracle;
+mod paging;
 mod program;
 mod salvage;
 mod scribble;
@@ -44,7 +45,8 @@ use holdfast_wire::identity::History;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::links::Sent;
 use holdfast_wire::note::Note;
-use holdfast_wire::{Message, NodeId, Peer};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::{HomeId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -189,6 +191,7 @@ enum Input {
     Disk(DiskEvent),
     /// Of another node, from a greeting.
     History(History),
+    PageIn(HomeId, PageNo),
 }
 
 impl Input {
@@ -202,6 +205,7 @@ enum Event {
     Round(Peer),
     Disk { node: NodeId, incarnation: u64, chore: Chore },
     SampleLinks,
+    Evict { interval: Micros },
 }
 
 impl Process {
@@ -317,6 +321,7 @@ impl World {
                 Event::Round(peer) => self.round(peer),
                 Event::Disk { node, incarnation, chore } => self.do_chore(node, incarnation, chore),
                 Event::SampleLinks => self.sample_links(),
+                Event::Evict { interval } => self.keep_evicting(interval),
             }
         }
     }
@@ -455,6 +460,7 @@ impl World {
                 }
                 Input::LinkDown(peer) => node.handle_link_down(now, self.names.close(id, peer)),
                 Input::Disk(event) => node.handle_disk(now, event),
+                Input::PageIn(home, page) => node.handle_page_in(home, page),
             }
         }
         later_history.iter().for_each(|history| node.handle_history(history));
@@ -482,6 +488,7 @@ impl World {
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }
+        self.serve_page_faults(id);
         self.start_added(nodes);
         (messages, wake_at)
     }

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use holdfast_pages::PageMap;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::Term;
@@ -14,7 +15,6 @@ use holdfast_wire::message::{Change, FeedCursor, Notice, Subscriber, Subscribers
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
 
-use super::page_map::PageMap;
 use super::ranges::{ByPage, PageRanges};
 
 const MAX_SUBSCRIBED_PAGES: usize = 1 << 20;

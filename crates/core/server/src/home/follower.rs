@@ -105,7 +105,7 @@ mod tests {
         let mut at_once = State::new(0, 1);
         apply_entry(&mut at_once, &entry);
         let summary =
-            |state: &State| (state.pages.digest(), state.prepared.len(), format!("{:?}", state.books));
+            |state: &State| (state.pages.whole_digest(), state.prepared.len(), format!("{:?}", state.books));
         assert_eq!(summary(&at_once), summary(&in_turn));
     }
 

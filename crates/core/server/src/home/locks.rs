@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
+use holdfast_pages::PageMap;
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
 use smallvec::{SmallVec, smallvec};
 
-use super::page_map::PageMap;
 use super::ranges::{ByPage, PageRanges};
 use super::wide_locks::WideLocks;
 

@@ -14,12 +14,11 @@ use holdfast_wire::message::{
     Acks, Mark, Participant, Participants, Settled, Witness, decode, encode, hash_of,
 };
 use holdfast_wire::outcome::Outcome;
+use holdfast_wire::prefetch::warm_successors;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-
-use super::warming::warm_successors;
 
 /// A day, and an hour of slack.
 pub const STEPS_TO_FORGET: u32 = 150;

@@ -4,9 +4,8 @@
 //! the home follows them itself. It knows nothing of the program's types: any word that looks like an address is a pointer,
 //! and all objects are as long as the one that was asked for. A wrong guess costs only its bytes.
 
+use holdfast_pages::PageStore;
 use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES, pointee};
-
-use super::pages::Pages;
 
 const WORD_BYTES: usize = 8;
 const MAX_OBJECT_BYTES: usize = 4 * LINE_BYTES;
@@ -44,7 +43,7 @@ fn object_at(offset: u64, len: usize) -> Extent {
 pub fn follow(
     first: Extent,
     scope: Scope,
-    pages: &Pages,
+    pages: &PageStore,
     within_reach: impl Fn(Lines) -> bool,
 ) -> Vec<Lines> {
     let len = usize::from(first.len).clamp(LINE_BYTES, MAX_OBJECT_BYTES);
@@ -53,7 +52,10 @@ pub fn follow(
     let mut next = 0;
     while let Some(&lead) = leads.get(next) {
         next += 1;
-        for (word, &bytes) in pages.read(lead.object).as_chunks::<WORD_BYTES>().0.iter().enumerate() {
+        // A guess is not worth a page fault.
+        let page = Some(pages.page(lead.object.page)).filter(|page| !page.is_cold());
+        let Some(Ok(object)) = page.map(|page| page.read(lead.object)) else { continue };
+        for (word, &bytes) in object.as_chunks::<WORD_BYTES>().0.iter().enumerate() {
             let is_followed =
                 leads.len() <= scope.max_objects && (lead.depth < scope.branching_depth || word == lead.word);
             let Some(offset) = pointee(u64::from_le_bytes(bytes)).filter(|_| is_followed) else { continue };
@@ -80,11 +82,11 @@ mod tests {
 
     /// Each object is a line, numbered from the start of the space, and has two pointers. 0 is null.
     fn found(pointers_of: impl Fn(u64) -> [u64; 2], within_reach: impl Fn(Lines) -> bool) -> Vec<u64> {
-        let mut pages = Pages::new(1);
+        let mut pages = PageStore::new(1);
         for line in 1..200 {
             let words = pointers_of(line).map(|to| if to == 0 { 0 } else { SPACE_BASE + to * 64 });
             let at = object_at(line * 64 + 16, 16);
-            pages.write(at.page, at.start, words.map(u64::to_le_bytes).as_flattened(), Time::of_stamp(1));
+            pages.load(at.page, at.start, words.map(u64::to_le_bytes).as_flattened(), Time::of_stamp(1));
         }
         let numbers = |lines: Lines| each_line(lines.mask).map(move |nth| lines.page * 64 + nth as u64);
         follow(object_at(64, 8), Scope::ONE_WALK, &pages, within_reach)

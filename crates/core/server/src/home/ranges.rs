@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
+use holdfast_pages::PageMap;
 use holdfast_wire::space::PageNo;
 use rustc_hash::FxHashMap;
-
-use super::page_map::PageMap;
 
 /// A map whose keys are pages.
 pub trait ByPage {

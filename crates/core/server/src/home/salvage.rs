@@ -6,14 +6,10 @@
 use holdfast_wire::comparison::Digest;
 use holdfast_wire::message::{Decision, hash_of};
 use holdfast_wire::ops::Op;
-use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use holdfast_wire::space::{Extent, PageNo, Place};
 
 use super::ranges::PageRanges;
 use super::state::State;
-
-/// How many pages one digest covers. It is made on the node's own thread.
-const DIGEST_PAGES: usize = 256;
 
 impl State {
     /// Replaces these pages by those of another state, which has applied exactly the same entries.
@@ -21,11 +17,7 @@ impl State {
         // Either may have been a leader's, and have decisions in its pages that are not in the log yet.
         self.enact_like(other);
         other.enact_like(self);
-        for &number in pages {
-            let page = other.pages.get(number);
-            let bytes = if page.is_held() { page.read(Extent::whole(number)) } else { &[] };
-            self.replace_page(number, bytes, page.written_at);
-        }
+        pages.iter().for_each(|&page| self.pages.replace(page, Some(&other.pages)));
     }
 
     fn enact_like(&mut self, other: &State) {
@@ -44,37 +36,13 @@ impl State {
     pub fn digest(&self, from: Place) -> Digest {
         let (written, zeroed) = self.bytes_in_doubt();
         let mut sum = self.digest_of_books();
-        let mut next = from;
-        let mut count = 0;
-        while let Some(place) = self.pages.next_held(next) {
-            let number = page_at(place);
-            next = place + 1;
-            if let Some(range) = zeroed.first_in(number..number + 1) {
-                next = place + (range.end - number);
-            } else if let Some(page_sum) = self.digest_of_page(number, &written, sum ^ number) {
-                sum = page_sum;
-                count += 1;
-            }
-            if count == DIGEST_PAGES {
-                return Digest { sum, next };
-            }
+        if let Some(next) =
+            self.pages.digest(from, &mut sum, &written, |page| zeroed.first_in(page..page + 1))
+        {
+            return Digest { sum, next };
         }
         // The outcomes may be many, so they are compared once in each pass.
         Digest { sum: hash_of(&(sum, self.books.ledgers.digest(), self.books.commits.digest())), next: 0 }
-    }
-
-    /// None if it has nothing but the bytes in doubt, since only a leader may hold such a page yet.
-    fn digest_of_page(&self, page: PageNo, written: &[Extent], seed: u64) -> Option<u64> {
-        let bytes = self.pages.read(Extent::whole(page));
-        let in_doubt = &written
-            [written.partition_point(|it| it.page < page)..written.partition_point(|it| it.page <= page)];
-        if in_doubt.is_empty() {
-            return Some(xxh3_64_with_seed(bytes, seed));
-        }
-        let mut rest = [0; PAGE_BYTES];
-        rest.copy_from_slice(bytes);
-        in_doubt.iter().for_each(|extent| rest[extent.bytes()].fill(0));
-        (rest != [0; PAGE_BYTES]).then(|| xxh3_64_with_seed(&rest, seed))
     }
 
     /// The extents are ascending by page.
@@ -118,6 +86,7 @@ mod tests {
     use super::*;
     use crate::home::command::{Command, Step, Yes};
     use crate::home::state::Enacted;
+    use crate::home::state::tests::bytes_of;
 
     const KEY: TryKey = TryKey { epoch: 1, order: 1, tag: 0 };
     const DECISION: Decision = Decision::Commit(Time(5));
@@ -185,7 +154,7 @@ mod tests {
             assert_eq!(ours.digest(0), state(there).digest(0));
             ours.take_pages(&mut state(there), &[1]);
             ours.apply(<Command>::Decide(KEY, DECISION));
-            assert_eq!([0, 1].map(|page| ours.pages.read(Extent::whole(page))[0]), [1, 1]);
+            assert_eq!([0, 1].map(|page| bytes_of(&ours, Extent::whole(page))[0]), [1, 1]);
         }
     }
 }

@@ -6,21 +6,20 @@
 //! - A free zeroes its pages in every slot that is held. So whichever slot was meant, what was written before it is dead in both.
 //! - A dropped slot has a stretch that ends where the slot does, and that one goes last. Its end tells the scale.
 
-use std::iter::successors;
 use std::ops::Range;
 
+use holdfast_pages::{PageStore, Stretch};
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::space::{Place, page_at, places_of_slot};
 use holdfast_wire::time::Time;
 
 use super::ownership::{Ownership, OwnershipTable};
-use super::pages::{Pages, Stretch};
 
 const FIRST_SCALE: u64 = 1 << 32;
 const SECOND_SCALE: u64 = 1 << 33;
 
 /// The stretches in today's places. None if a slot has come back while it was being dropped, and its new pages cannot be told from its old.
-pub fn rescale(stored: &[Stretch], pages: &Pages, owners: &OwnershipTable) -> Option<Vec<Stretch>> {
+pub fn rescale(stored: &[Stretch], pages: &PageStore, owners: &OwnershipTable) -> Option<Vec<Stretch>> {
     let is_beyond_first = |slot| {
         let places = places_of_slot(slot);
         pages.known(places.start + FIRST_SCALE).next().is_some_and(|place| place < places.end)
@@ -75,14 +74,14 @@ fn was_held(ownership: Ownership, time: Time) -> bool {
     }
 }
 
-fn held(pages: &Pages, places: &Range<Place>) -> impl Iterator<Item = Place> {
-    successors(pages.next_held(places.start), |place| pages.next_held(place + 1))
-        .take_while(|it| *it < places.end)
+fn held(pages: &PageStore, places: &Range<Place>) -> impl Iterator<Item = Place> {
+    let known = pages.known(places.start).take_while(|it| *it < places.end);
+    known.filter(|&place| pages.page(page_at(place)).is_held())
 }
 
 /// The places, but for the pages that were written at that time or later.
-fn written_before(time: Time, places: Range<Place>, pages: &Pages) -> Vec<Stretch> {
-    let live = held(pages, &places).filter(|&place| pages.stored(page_at(place)).written_at >= time);
+fn written_before(time: Time, places: Range<Place>, pages: &PageStore) -> Vec<Stretch> {
+    let live = held(pages, &places).filter(|&place| pages.page(page_at(place)).written_at() >= time);
     let mut start = places.start;
     live.chain([places.end]).map(|end| (std::mem::replace(&mut start, end + 1)..end, time)).collect()
 }
@@ -99,7 +98,7 @@ mod tests {
 
     use super::super::command::Command;
     use super::super::state::State;
-    use super::super::state::tests::arrival;
+    use super::super::state::tests::{arrival, free};
     use super::*;
 
     fn on_scale(state: &State, scale: u64) -> Vec<Stretch> {
@@ -114,9 +113,9 @@ mod tests {
     fn reopen(state: &State, stretches: Vec<Stretch>) -> Result<State, Malformed> {
         let (mut chunk, mut rest) = (Vec::new(), Vec::new());
         for page in state.pages.known(0).map(page_at) {
-            let stored = state.pages.stored(page);
-            let bytes = &stored.read(Extent::whole(page))[..usize::from(stored.is_held())];
-            encode(&Piece::Bytes { page, start: 0, time: stored.written_at, bytes }, &mut chunk);
+            let stored = state.pages.page_before_zeroes(page);
+            let bytes = &stored.read(Extent::whole(page)).unwrap()[..usize::from(stored.is_held())];
+            encode(&Piece::Bytes { page, start: 0, time: stored.written_at(), bytes }, &mut chunk);
         }
         encode(&((Time::ZERO, stretches), &state.books, &state.prepared, &state.books.calendar), &mut rest);
         let mut opened = State::new(0, state.books.ownership_table.slot_count() as u32 / SLOTS_PER_HOME);
@@ -143,7 +142,7 @@ mod tests {
             let start = first + rng.random_range(0..span);
             let (range, slot) = (start..start + rng.random_range(1..span), owners.slot_of(start));
             match rng.random_range(0..8) {
-                0 => state.tidy(&mut rng.random_range(0..100)),
+                0 => state.pages.tidy(&mut rng.random_range(0..100)),
                 1 | 2 if is_held(slot) => drop_slot(&mut state, slot, time, rng.random()),
                 1 | 2 if owners.of_slot(slot) == Ownership::Never => {
                     state.apply(Command::<Ops>::Load(arrival(slot, time.0)));
@@ -156,10 +155,10 @@ mod tests {
                 }
                 step => {
                     if step % 2 == 0 {
-                        state.pages.zero(range.clone(), time, is_held);
+                        free(&mut state, range.clone(), time);
                     }
                     let written = range.filter(|&page| is_held(owners.slot_of(page)) && rng.random_bool(0.3));
-                    written.for_each(|page| state.pages.write(page, 0, &[time.0 as u8], time));
+                    written.for_each(|page| state.pages.load(page, 0, &[time.0 as u8], time));
                 }
             }
         }
@@ -172,7 +171,11 @@ mod tests {
             for (scale, first) in [(FIRST_SCALE, 0), (SECOND_SCALE, 0), (SECOND_SCALE, FIRST_SCALE - 500)] {
                 let state = busy_home(seed, first);
                 let opened = reopen(&state, on_scale(&state, scale)).unwrap();
-                assert_eq!(opened.pages.digest(), state.pages.digest(), "seed {seed}, {scale}, {first}");
+                assert_eq!(
+                    opened.pages.whole_digest(),
+                    state.pages.whole_digest(),
+                    "seed {seed}, {scale}, {first}"
+                );
             }
         }
     }
@@ -181,17 +184,17 @@ mod tests {
     fn a_free_that_the_second_release_passed_on_spares_what_was_written_since() {
         let mut state = State::new(0, 1);
         let pages = 2 * PAGES_PER_RUN..3 * PAGES_PER_RUN;
-        pages.clone().for_each(|page| state.pages.write(page, 0, &[1], Time(1)));
-        state.pages.zero(pages.clone(), Time(2), |_| true);
+        pages.clone().for_each(|page| state.pages.load(page, 0, &[1], Time(1)));
+        free(&mut state, pages.clone(), Time(2));
         let passed_on = on_scale(&state, FIRST_SCALE);
-        state.pages.write(pages.start + 3, 0, &[3], Time(3));
-        assert_eq!(reopen(&state, passed_on).unwrap().pages.digest(), state.pages.digest());
+        state.pages.load(pages.start + 3, 0, &[3], Time(3));
+        assert_eq!(reopen(&state, passed_on).unwrap().pages.whole_digest(), state.pages.whole_digest());
     }
 
     #[test]
     fn a_slot_that_came_back_under_a_stretch_of_the_first_release_is_refused() {
         let mut state = State::new(0, 1);
-        state.pages.write(2 * PAGES_PER_RUN, 0, &[1], Time(1));
+        state.pages.load(2 * PAGES_PER_RUN, 0, &[1], Time(1));
         drop_slot(&mut state, 2, Time(2), true);
         let passed_on = on_scale(&state, FIRST_SCALE);
         state.apply(Command::<Ops>::Load(arrival(2, 3)));

@@ -5,13 +5,12 @@
 //! bytes. Those of different tries do not. So each step is taken for a whole batch, in a loop so short that the
 //! processor has many misses under way at once.
 
+use holdfast_pages::written_by;
 use holdfast_wire::ids::TryKey;
-use holdfast_wire::ops::{Op, Ops};
-use holdfast_wire::prefetch::{prefetch, prefetch_to_write};
+use holdfast_wire::ops::Ops;
+use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{Extent, LINE_BYTES};
-use smallvec::SmallVec;
 
-use super::pages::Pages;
 use super::state::State;
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -29,38 +28,9 @@ pub fn warm<T: ?Sized>(value: &T) {
     prefetch(start.wrapping_add(len).wrapping_sub(1));
 }
 
-/// For the last item of a list that grows. The next atomic instruction would wait for a store to cold memory.
-#[inline]
-pub fn warm_successors<T>(last: Option<&T>) {
-    const ITEMS_AHEAD: usize = 4;
-    if let Some(last) = last {
-        prefetch_to_write(std::ptr::from_ref(last).wrapping_add(ITEMS_AHEAD).cast(), size_of::<T>());
-    }
-}
-
 #[inline]
 pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
     ops.iter().take(MAX_WARMED_OPS).filter_map(written_by)
-}
-
-#[inline]
-fn written_by(op: Op) -> Option<Extent> {
-    match op {
-        Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),
-        Op::Add { page, start, .. } => Some(Extent { page, start, len: 8 }),
-        Op::Scatter { lines, .. } => lines.extents().next(),
-        Op::Read(_) | Op::Zero { .. } => None,
-    }
-}
-
-/// Call at each of a try's ops. In a long one, such as a batch of calls, it now and then fetches what the next few write.
-#[inline]
-pub fn warm_rest<'a>(done: usize, rest: &(impl Iterator<Item = Op<'a>> + Clone), pages: &Pages) {
-    const OPS_TOGETHER: usize = 32;
-    if done % OPS_TOGETHER == OPS_TOGETHER / 2 {
-        let next = rest.clone().take(OPS_TOGETHER).filter_map(written_by);
-        pages.warm(SmallVec::<[Extent; OPS_TOGETHER]>::from_iter(next).iter().copied());
-    }
 }
 
 impl State {

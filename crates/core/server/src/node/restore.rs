@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use holdfast_pages::Ration;
 use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::comparison::Divergence;
@@ -15,7 +16,6 @@ use holdfast_wire::trust::DirectoryId;
 
 use super::Node;
 use crate::config::Config;
-use crate::home::Ration;
 use crate::host::{Host, log_budget_bytes, new_host};
 use crate::machine::{Replica, Stored};
 
@@ -117,7 +117,7 @@ impl Restore {
 /// The entries so far are applied first.
 fn set_ration(stored: &mut Stored, ration: Option<Ration>) {
     if let Some(home) = stored.machine.as_home() {
-        home.state.get().pages.ration = ration;
+        home.state.get().pages.set_ration(ration);
     }
 }
 

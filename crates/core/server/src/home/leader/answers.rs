@@ -4,6 +4,7 @@
 //! opacity. A span's end is a promise, so it stops short of every prepared write to those lines, and of the clock and the ceiling.
 //! If the time asked for lies beyond that, there is no answer yet, and the request is [`Blocked`].
 
+use holdfast_pages::Pending;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::arena::Arena;
 use holdfast_wire::ceiling::Promised;
@@ -24,16 +25,21 @@ use crate::home::locks::{Locks, Mode};
 use crate::home::ownership::Ownership;
 use crate::home::pointers;
 use crate::home::state::State;
-use crate::home::versions::Versions;
 use crate::host::Host;
 
 pub(super) type PageList = SmallVec<[PageNo; 2]>;
 
 /// Why a request has no answer yet.
 pub(super) enum Blocked {
-    /// By the ceiling or in a line, if there are no pages; otherwise until one of these is unlocked.
+    /// By the ceiling or in a line, if there are no pages; otherwise until one of these is unlocked or paged in.
     Wait(PageList),
     Refused(Refusal),
+}
+
+impl From<Pending> for Blocked {
+    fn from(Pending(page): Pending) -> Blocked {
+        Blocked::Wait(smallvec![page])
+    }
 }
 
 /// The leader's parts that an answer is made from. A read may raise the clock and register an interest, and changes nothing else.
@@ -42,7 +48,6 @@ pub(super) struct Source<'a> {
     pub clock: &'a mut Clock,
     pub interests: &'a mut Interests,
     pub locks: &'a Locks,
-    pub versions: &'a Versions,
     pub moves: &'a Moves,
     pub buffer: &'a mut Arena,
 }
@@ -139,6 +144,8 @@ impl Source<'_> {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
+        // Before it takes a turn, so that nobody waits in line behind a disk.
+        state.pages.fetch(read.extents.iter().map(|extent| extent.page))?;
         if let When::Latest { age, claim, .. } = read.when {
             self.take_turn(waiter, read, age, claim, dismissed, cx.clock.now)?;
         } else {
@@ -151,12 +158,12 @@ impl Source<'_> {
         let mut past = Vec::new();
         let mut is_current = true;
         for &extent in &read.extents {
-            let page = state.pages.get(extent.page);
-            let changed_at = page.changed_at(extent.lines(), time.min(self.versions.horizon()));
+            let page = state.pages.page(extent.page);
+            let changed_at = page.changed_at(extent.lines(), time.min(state.pages.horizon()));
             if changed_at <= time || is_latest {
                 span.from = span.from.max(changed_at);
-                bytes.extend_from_slice(page.read(extent));
-            } else if self.versions.read_past(extent, time, &state.pages, &mut past) {
+                bytes.extend_from_slice(page.read(extent)?);
+            } else if page.read_past(extent, time, &mut past)? {
                 bytes.extend_from_slice(&past);
                 past.clear();
                 is_current = false;
@@ -226,10 +233,13 @@ impl Source<'_> {
         for &Lines { page, mask } in wanted.iter().filter(|lines| Extent::whole(lines.page).is_valid()) {
             let Ok(owned) = self.answers_for(page, true, state, cx) else { continue };
             let lines = Lines { page, mask: mask & !self.lines_in_use(page, None) };
-            let page = state.pages.get(page);
-            let from = owned.from.max(page.changed_at(lines.mask, until.time().min(self.versions.horizon())));
-            if lines.mask != 0 && from <= until.time() && bytes.len() + lines.len_bytes() <= MAX_READ_BYTES {
-                lines.extents().for_each(|extent| bytes.extend_from_slice(page.read(extent)));
+            let page = state.pages.page(page);
+            let from = owned.from.max(page.changed_at(lines.mask, until.time().min(state.pages.horizon())));
+            let fits = bytes.len() + lines.len_bytes() <= MAX_READ_BYTES;
+            if lines.mask != 0 && from <= until.time() && fits && !page.is_cold() {
+                for extent in lines.extents() {
+                    bytes.extend_from_slice(page.read(extent).ok()?);
+                }
                 pieces.push((lines, from));
             }
         }
@@ -258,7 +268,7 @@ impl Source<'_> {
         let mut bytes = Vec::new();
         for &extent in &read.extents {
             self.answers_for(extent.page, true, state, cx)?;
-            bytes.extend_from_slice(state.pages.read(extent));
+            bytes.extend_from_slice(state.pages.page(extent.page).read(extent)?);
         }
         let span = Span { from: Time::ZERO, until: Promised::NOTHING };
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None, extras: None })
@@ -333,7 +343,7 @@ impl Source<'_> {
             if read_at < self.answers_for(lines.page, true, state, cx)?.from {
                 return Err(Blocked::Refused(Refusal::Stale));
             }
-            if state.pages.get(lines.page).changed_at(lines.mask, read_at) > read_at {
+            if state.pages.page(lines.page).changed_at(lines.mask, read_at) > read_at {
                 return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));
             }
         }

@@ -5,7 +5,7 @@
 
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::{HomeReply, Period, Read, Refusal, RequestId, When};
-use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo, Place, page_at};
+use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo, Place, page_at, place_of};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
@@ -53,11 +53,10 @@ impl Source<'_> {
         let next = known.next();
         let written = part
             .into_iter()
-            .filter(|&page| pages.get(page).written_at > since || self.locks.is_zeroing(page));
-        let locked = self
-            .locks
-            .pages()
-            .filter(|&page| (from..next.unwrap_or(Place::MAX)).contains(&pages.place_of(page)));
+            .filter(|&page| pages.page(page).written_at() > since || self.locks.is_zeroing(page));
+        let locked = self.locks.pages().filter(|&page| {
+            (from..next.unwrap_or(Place::MAX)).contains(&place_of(page, ownership_table.slot_count()))
+        });
         let mut runs = FxHashMap::<u64, u16>::default();
         for page in written.chain(locked) {
             *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
@@ -87,7 +86,7 @@ impl Source<'_> {
             self.holds_until(Extent::whole(page).into(), stamp, at)?;
             let mask = match since <= self.held_from(page, stamp, state, cx)? {
                 true => LineMask::MAX,
-                false => state.pages.get(page).changed_lines(since),
+                false => state.pages.page(page).changed_lines(since),
             };
             masks.push(mask);
             read.extents.extend(Lines { page, mask }.extents());

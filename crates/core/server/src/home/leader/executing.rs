@@ -39,9 +39,11 @@ impl Source for Supplier<'_> {
         if self.locks.earliest_write(lines).is_some() {
             return Err(Unreadable::NotYet);
         }
-        let page = self.state.pages.get(lines.page);
+        let page = self.state.pages.page(lines.page);
         let mut bytes = Vec::with_capacity(lines.len_bytes());
-        lines.extents().for_each(|extent| bytes.extend_from_slice(page.read(extent)));
+        for extent in lines.extents() {
+            bytes.extend_from_slice(page.read(extent).map_err(|_| Unreadable::NotYet)?);
+        }
         Ok((bytes.into(), owned.from.max(page.changed_at(lines.mask, Time::ZERO))))
     }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use holdfast_pages::PageStore;
 use holdfast_replication::Leadership;
 use holdfast_replication::host::{Shortage, Taker};
 use holdfast_wire::ids::{Age, GroupId, HomeId, TryKey};
@@ -16,7 +17,6 @@ use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
 
 use super::tries::Tries;
-use crate::home::pages::Pages;
 use crate::host::Host;
 
 /// Tries in doubt may hold a home's whole share of the disk. Those that can be decided still get this fraction of it besides.
@@ -37,7 +37,7 @@ pub(super) struct Appetite {
 }
 
 impl Appetite {
-    pub fn of(ops: &Ops, pages: &Pages) -> Appetite {
+    pub fn of(ops: &Ops, pages: &PageStore) -> Appetite {
         let mut appetite = Appetite::default();
         let mut last_page = None;
         for op in ops.iter() {
@@ -47,7 +47,7 @@ impl Appetite {
                 Op::Scatter { lines, .. } => (lines.page, true, lines.len_bytes()),
                 Op::Add { page, delta, .. } => (page, delta > 0, size_of_val(&delta)),
             };
-            let is_new = last_page.replace(page) != Some(page) && !pages.get(page).is_held();
+            let is_new = last_page.replace(page) != Some(page) && !pages.page(page).is_held();
             appetite.new_pages += u64::from(is_new);
             appetite.stores |= stores || is_new;
             appetite.patch_bytes += PATCH_HEADER_BYTES + changed_bytes as u64;
@@ -112,13 +112,13 @@ impl Growth {
         }
     }
 
-    fn claim(&self, tries: &Tries, pages: &Pages) -> Claim {
-        let pages = pages.count() + tries.new_pages() + self.arriving_pages;
+    fn claim(&self, tries: &Tries, pages: &PageStore) -> Claim {
+        let pages = pages.footprint().pages + tries.new_pages() + self.arriving_pages;
         Claim { pages, wanted_pages: self.wish.map_or(0, |wish| wish.pages.saturating_sub(pages)) }
     }
 
     /// Before the round's entries leave, since they take the claim along.
-    pub fn announce(&mut self, tries: &Tries, pages: &Pages, cx: &mut Host) {
+    pub fn announce(&mut self, tries: &Tries, pages: &PageStore, cx: &mut Host) {
         self.lapsed_wish = self.wish.take_if(|wish| cx.clock.now >= wish.until).or(self.lapsed_wish);
         cx.room.set_claim(self.group, self.claim(tries, pages));
         if let Some((_, section, _)) = self.first_in_line.take_if(|&mut (.., has_committed)| has_committed) {
@@ -165,7 +165,7 @@ impl Growth {
         appetite: &Appetite,
         bytes: usize,
         prepare: &Prepare,
-        (tries, pages): (&Tries, &Pages),
+        (tries, pages): (&Tries, &PageStore),
         leadership: &Leadership,
         cx: &mut Host,
     ) -> Result<(), Refusal> {
@@ -187,14 +187,16 @@ impl Growth {
             // A program that has just freed memory counts on having it.
             true => self
                 .take(appetite.new_pages, bytes, Some(prepare), self.claim(tries, pages), leadership, cx)
-                .map_err(|shortage| if pages.is_shrinking() { Shortage::Passing } else { shortage }),
+                .map_err(
+                    |shortage| if pages.footprint().is_shrinking { Shortage::Passing } else { shortage },
+                ),
             false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
         };
         match taken {
             Ok(()) => self.unapplied_bytes += bytes,
             Err(Shortage::Passing) if !leadership.out_of_room => return Err(Refusal::Stale),
             Err(_) => {
-                self.held_at_refusal = pages.count();
+                self.held_at_refusal = pages.footprint().pages;
                 return Err(Refusal::NoSpace);
             }
         }
@@ -209,7 +211,7 @@ impl Growth {
     pub fn admit_part(
         &mut self,
         part: &SlotPart,
-        (tries, pages): (&Tries, &Pages),
+        (tries, pages): (&Tries, &PageStore),
         leadership: &Leadership,
         cx: &mut Host,
     ) -> bool {
@@ -266,15 +268,15 @@ impl Growth {
 
     /// With room for fewer, the home counts as full. Its last few pages are of no use to a program that needs more.
     /// A node's homes all count the same free pages, so a refusal stands until this home has freed some, however many seem left.
-    pub fn needed_pages(&self, pages: &Pages, cx: &Host) -> u64 {
+    pub fn needed_pages(&self, pages: &PageStore, cx: &Host) -> u64 {
         match self.refused.filter(|&(_, at)| cx.clock.now < at + cx.timers.memory) {
-            Some(_) if pages.count() >= self.held_at_refusal => u64::MAX,
+            Some(_) if pages.footprint().pages >= self.held_at_refusal => u64::MAX,
             refused => refused.map_or(1, |(new_pages, _)| new_pages),
         }
     }
 
     /// How many more pages every voter has room for, unless that is plenty.
-    pub fn free_pages(&self, tries: &Tries, pages: &Pages, leadership: &Leadership) -> Option<u64> {
+    pub fn free_pages(&self, tries: &Tries, pages: &PageStore, leadership: &Leadership) -> Option<u64> {
         let claimed = self.claim(tries, pages).pages;
         let free = leadership.quota.map(|quota| quota.most_pages.saturating_sub(claimed));
         if leadership.out_of_room { Some(0) } else { free }

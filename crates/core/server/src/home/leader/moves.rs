@@ -13,6 +13,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use holdfast_pages::Selection;
 use holdfast_planted::{Bug, planted};
 use holdfast_replication::{Pace, StreamId};
 use holdfast_wire::identity::generation;
@@ -220,7 +221,7 @@ impl Moves {
         };
         tracing::info!(slot, from = self.home, to = to.home, "moving a slot");
         self.shipments += 1;
-        state.pages.open_stream(SLOT_STREAM, Some(slot));
+        state.pages.open_stream(SLOT_STREAM, Selection::Slot(slot));
         self.departure = Some(Departure {
             slot,
             to: to.home,

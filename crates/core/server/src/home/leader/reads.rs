@@ -1,7 +1,7 @@
 //! The reads that have no answer yet.
 //!
 //! A read cannot be answered while a prepared write may fall before its time, an older section is ahead of it in line, its slot is
-//! moving, or its time is above the ceiling. It is then parked here, and simply tried again whenever one of those may have changed.
+//! moving, its time is above the ceiling, or its page is cold. It is then parked here, and tried again whenever that may have changed.
 //! Trying too often is harmless, and so is dropping a request: its sender repeats it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,7 +126,7 @@ pub(super) struct Reads {
     fresh_extents: Vec<Extent>,
     /// At most [`MAX_WAITING_REQUESTS`].
     requests: BTreeMap<Waiter, Parked>,
-    /// Who waits for a lock on which page. Those who wait in line are in the claims instead.
+    /// Who waits for a lock on which page, or for its bytes. Those who wait in line are in the claims instead.
     pub by_page: BTreeSet<(PageNo, Waiter)>,
     /// To be tried again in this round.
     stirred: Vec<Waiter>,
@@ -141,7 +141,7 @@ impl Reads {
         self.stirred.extend(self.requests.keys());
     }
 
-    fn stir_pages(&mut self, pages: std::ops::Range<PageNo>) {
+    pub fn stir_pages(&mut self, pages: std::ops::Range<PageNo>) {
         const FIRST: Waiter = (Peer::Node(0), 0);
         let waiting = self.by_page.range((pages.start, FIRST)..).take_while(|(page, _)| *page < pages.end);
         self.stirred.extend(waiting.map(|(_, waiter)| *waiter));

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, Term};
-use holdfast_wire::message::Readers;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::CHORE_INTERVAL;
 
@@ -18,14 +17,12 @@ use super::unapplied::Unapplied;
 use crate::home::calendar::{Calendar, Progress};
 use crate::home::command::Command;
 use crate::home::state::State;
-use crate::home::versions::Versions;
 use crate::host::Host;
 
 /// So few leaders cannot have lost much time between them.
 const FEW_TERMS: Term = 16;
 
 pub(super) struct Retention {
-    pub versions: Versions,
     /// The home's, with what this leader has yet to apply. Its time served is as of `logged_at`.
     calendar: Calendar,
     /// The home has had many leaders, so this one may not last either.
@@ -39,25 +36,17 @@ pub(super) struct Retention {
 impl Retention {
     pub fn new(term: Term, stamp: Time, state: &mut State, cx: &Host) -> Retention {
         // A root that was forced on may have issued stamps below commits that had returned, and only the leader of that time knew.
-        let kept = state.versions.take().filter(|_| !cx.shared.is_salvage);
-        let begin = || Versions::new(stamp, cx.shared.version_budgets.leader_bytes, &state.pages);
+        if cx.shared.is_salvage {
+            state.pages.drop_versions();
+        }
+        state.pages.keep_versions(stamp, cx.shared.version_budgets.leader_bytes);
         Retention {
-            versions: kept.unwrap_or_else(begin),
             calendar: state.books.calendar.clone(),
             may_be_brief: term > FEW_TERMS,
             led_from: cx.clock.now,
             logged_at: cx.clock.now,
             has_news: false,
         }
-    }
-
-    pub fn set_readers(&mut self, readers: &Readers, cx: &Host) {
-        self.versions.set_readers(readers, cx.shared.version_budgets.leader_bytes);
-    }
-
-    /// Since when some read-only try that this leader can serve may have been open.
-    pub fn read_since(&self, cx: &Host) -> Option<Now> {
-        cx.shared.stamp_ages.passed_at(self.versions.oldest_reader().unwrap_or(self.versions.horizon()))
     }
 
     /// A try wants to know whether what it read at `read_at` still holds.

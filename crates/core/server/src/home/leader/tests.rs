@@ -4,6 +4,7 @@ mod reads;
 
 use std::time::Duration;
 
+use holdfast_pages::Selection;
 use holdfast_replication::Streamed;
 use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::{SlotId, TryKey};
@@ -18,6 +19,7 @@ use crate::config::Config;
 use crate::home::Home;
 use crate::home::command::Yes;
 use crate::home::ownership::Ownership;
+use crate::home::state::tests::{free, past_of};
 use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;
@@ -51,13 +53,13 @@ impl Bench {
             let entry = Entry { at: Default::default(), reconfigures: false, data };
             self.leader.apply_entry(&entry.commands(), &mut self.state, &mut self.cx);
         }
-        self.leader.do_chores(&mut self.state.pages, &mut { usize::MAX });
+        self.state.pages.tidy(&mut { usize::MAX });
     }
 
     /// The next leader starts from a checkpoint.
     fn fail_over(&mut self) {
         let mut copy = State::new(0, 2);
-        self.state.pages.open_stream(7, None);
+        self.state.pages.open_stream(7, Selection::All);
         loop {
             let streamed = self.state.stream(7, 1 << 16);
             let (Streamed::More(chunks) | Streamed::Last(chunks)) = &streamed else { panic!("it overran") };
@@ -112,7 +114,7 @@ fn a_move_that_the_view_no_longer_lists_is_given_up() {
 #[test]
 fn a_slot_is_not_read_into_memory_for_a_home_that_takes_nothing() {
     let mut bench = Bench::new(1);
-    (0..PAGES_PER_RUN).for_each(|page| bench.state.pages.write(page, 0, &[1], START));
+    (0..PAGES_PER_RUN).for_each(|page| bench.state.pages.load(page, 0, &[1], START));
     bench.order_move(0, 5);
     (0..100).for_each(|_| bench.round());
     assert!(matches!(bench.state.pages.stream(SLOT_STREAM, 1), Some((_, false))));
@@ -179,7 +181,7 @@ fn inherit_a_former_roots_try() -> (Bench, TryKey) {
     let mut ops = OpsBuilder::default();
     ops.push(Op::Zero { first: 0, count: 1 });
     let key = TryKey { epoch: 1, order: 1, tag: 0 };
-    bench.state.pages.write(0, 0, &[1], Time::of_stamp(1));
+    bench.state.pages.load(0, 0, &[1], Time::of_stamp(1));
     bench.state.keep(Yes {
         key,
         proposal: START,
@@ -220,15 +222,14 @@ fn a_former_roots_try_is_enacted_only_behind_the_stamps_and_hides_from_no_reader
     assert_eq!(bench.leader.tries.count(), 1, "it is enacted before it is logged");
     bench.round();
     assert_eq!(bench.leader.tries.count(), 0);
-    let versions = &bench.leader.retention.versions;
-    assert!(!versions.read_past(Extent::whole(0), START, &bench.state.pages, &mut Vec::new()));
+    assert_eq!(past_of(&bench.state, Extent::whole(0), START), None);
 }
 
 #[test]
 fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
     for (known_move, is_kept) in [(3, true), (5, false)] {
         let mut bench = Bench::new(1);
-        bench.state.pages.write(0, 0, &[1], START);
+        bench.state.pages.load(0, 0, &[1], START);
         bench
             .state
             .books
@@ -237,24 +238,21 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
         bench.map_to(1, 0, known_move, START);
         bench.leader.moves.purge_given(&NO_READERS, &mut bench.leader.log, &bench.state, &bench.cx);
         bench.round();
-        assert_eq!(bench.state.pages.count(), u64::from(is_kept));
+        assert_eq!(bench.state.pages.footprint().pages, u64::from(is_kept));
     }
 }
 
-/// A leader keeps the versions itself, apart from the state.
 #[test]
 fn a_leader_keeps_the_freed_pages_that_a_slot_displaces_for_their_readers() {
     let Bench { mut leader, mut state, mut cx } = Bench::new(1);
     let (read_at, freed_at) = (Time(START.0 + 1), Time(START.0 + 2));
-    (0..PAGES_PER_RUN).for_each(|page| state.pages.write(page, 0, &[7], Time(1)));
-    leader.retention.versions.set_readers(&Readers { horizon: read_at, older: Vec::new() }, usize::MAX);
-    state.pages.zero(0..PAGES_PER_RUN, freed_at, |_| true);
+    (0..PAGES_PER_RUN).for_each(|page| state.pages.load(page, 0, &[7], Time(1)));
+    state.pages.set_readers(&Readers { horizon: read_at, older: Vec::new() }, usize::MAX);
+    free(&mut state, 0..PAGES_PER_RUN, freed_at);
     leader.apply(Command::Load(crate::home::state::tests::arrival(1, 1)), &mut state, &mut cx);
-    assert_eq!(state.pages.count(), PAGES_PER_RUN);
+    assert_eq!(state.pages.footprint().pages, PAGES_PER_RUN);
     for page in 0..PAGES_PER_RUN {
-        let (extent, mut got) = (Extent { page, start: 0, len: 1 }, Vec::new());
-        assert!(leader.retention.versions.read_past(extent, read_at, &state.pages, &mut got));
-        assert_eq!(got, [7]);
+        assert_eq!(past_of(&state, Extent { page, start: 0, len: 1 }, read_at), Some(vec![7]));
     }
 }
 
@@ -263,16 +261,11 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     let mut bench = Bench::new(1);
     bench.leader.orders.rule_out(TryKey { epoch: 1, order: 0, tag: 0 });
     bench.cx.inputs.view.next_epoch = 2;
-    bench.state.pages.write(0, 0, &[1], Time(1));
-    bench.leader.retention.versions.write(
-        &mut bench.state.pages,
-        Extent::whole(0),
-        &[],
-        None,
-        Time(START.0 + 1),
-    );
+    bench.state.pages.load(0, 0, &[1], Time(1));
+    free(&mut bench.state, 0..1, Time(START.0 + 1));
+    bench.state.pages.empty_some(1);
     bench.leader.clock.raise(NO_READERS.horizon);
-    bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX);
+    bench.state.pages.set_readers(&NO_READERS, usize::MAX);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
     assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known(0).count()), (0, 0));
 }
@@ -282,8 +275,8 @@ fn an_emptied_page_is_forgotten_on_time_however_often_the_leader_changes() {
     let mut bench = Bench::new(1);
     for (page, terms) in [(0, 20), (1, 70)] {
         let emptied_at = bench.leader.clock.time();
-        bench.state.pages.write(page, 0, &[1], emptied_at);
-        bench.state.pages.write(page, 0, &[], emptied_at);
+        bench.state.pages.load(page, 0, &[1], emptied_at);
+        bench.state.pages.load(page, 0, &[], emptied_at);
         bench.leader.clock.raise(Time::of_stamp(emptied_at.stamp_count() + 1));
         if page == 1 {
             // A try turns up that has taken both steps so far. Six steps forget nothing then.
@@ -291,9 +284,9 @@ fn an_emptied_page_is_forgotten_on_time_however_often_the_leader_changes() {
             bench.round();
         }
         bench.serve_in_short_terms(terms - 1);
-        assert_eq!(bench.state.pages.emptied_count(), 1, "page {page} is forgotten early");
+        assert_eq!(bench.state.pages.footprint().emptied, 1, "page {page} is forgotten early");
         bench.serve_in_short_terms(1);
-        assert_eq!(bench.state.pages.emptied_count(), 0, "page {page} is still there");
+        assert_eq!(bench.state.pages.footprint().emptied, 0, "page {page} is still there");
     }
 }
 
@@ -303,14 +296,14 @@ fn so_it_is_if_no_leader_lasts_for_ten_seconds() {
     let is_forgotten_with_terms_of = |seconds: usize| {
         let mut bench = Bench::new(1);
         let emptied_at = bench.leader.clock.time();
-        bench.state.pages.write(0, 0, &[1], emptied_at);
-        bench.state.pages.write(0, 0, &[], emptied_at);
+        bench.state.pages.load(0, 0, &[1], emptied_at);
+        bench.state.pages.load(0, 0, &[], emptied_at);
         bench.leader.clock.raise(Time::of_stamp(emptied_at.stamp_count() + 1));
         for _ in 0..3600 / seconds {
             bench.fail_over();
             (0..seconds).for_each(|_| bench.advance_and_apply(Duration::from_secs(1)));
         }
-        bench.state.pages.emptied_count() == 0
+        bench.state.pages.footprint().emptied == 0
     };
     assert_eq!([12, 9, 1].map(is_forgotten_with_terms_of), [true; 3]);
 }

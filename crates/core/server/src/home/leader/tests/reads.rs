@@ -107,7 +107,7 @@ fn a_malformed_read_is_refused() {
     let most = vec![Extent::whole(P); MAX_READ_BYTES / PAGE_BYTES];
     assert!(matches!(ask_for(most.clone()), Some(HomeReply::Data { .. })));
     assert_eq!(ask_for([most, vec![word(P)]].concat()), refused(Refusal::Malformed));
-    bench.state.pages.write(P, 0, &[1], START);
+    bench.state.pages.load(P, 0, &[1], START);
     let overhanging = Extent { page: P, start: PAGE_BYTES as u16, len: 200 };
     let read = Read::new(When::Snapshot(START), [overhanging][..].into());
     assert_eq!(bench.ask(HomeRequest::Read(1, read)), refused(Refusal::Malformed));
@@ -127,7 +127,7 @@ fn a_read_waits_for_a_prepared_write_from_its_proposal_on() {
 #[test]
 fn a_write_is_seen_from_its_very_time() {
     let mut bench = Bench::serving();
-    bench.state.pages.write(P, 0, &[1], CUT);
+    bench.state.pages.load(P, 0, &[1], CUT);
     bench.leader.clock.raise(LATER);
     assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &[P]))), (CUT, LATER));
     assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
@@ -170,7 +170,7 @@ fn nothing_is_confirmed_that_was_read_before_its_slot_came() {
 fn the_latest_bytes_wait_for_a_ceiling_that_covers_their_write() {
     let mut bench = Bench::serving();
     let written_at = Time::of_stamp(bench.state.books.ceiling.time().stamp_count() + 1);
-    bench.state.pages.write(P, 0, &[1], written_at);
+    bench.state.pages.load(P, 0, &[1], written_at);
     bench.leader.clock.raise(written_at);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     assert_eq!(span_of(bench.answer_after(SHORTLY)), (written_at, written_at));
@@ -192,7 +192,7 @@ fn a_home_answers_for_no_page_during_a_census() {
 #[test]
 fn a_peek_shows_the_bytes_of_a_held_slot_whatever_is_locked() {
     let mut bench = Bench::serving();
-    bench.state.pages.write(P, 0, &[7; 8], START);
+    bench.state.pages.load(P, 0, &[7; 8], START);
     bench.leader.tries.locks_mut().lock(write_access(), START);
     let answer = bench.ask(read(When::Peek, &[P]));
     assert!(matches!(&answer, Some(HomeReply::Data { bytes, .. }) if bytes[..] == [7; 8]), "{answer:?}");
@@ -374,6 +374,6 @@ fn a_slot_that_is_gone_has_no_latest_bytes() {
 #[test]
 fn a_past_from_before_this_leader_is_refused() {
     let mut bench = Bench::serving();
-    bench.state.pages.write(P, 0, &[1], START);
+    bench.state.pages.load(P, 0, &[1], START);
     assert_eq!(bench.ask(read(When::Snapshot(START.previous()), &[P])), refused(Refusal::Stale));
 }

@@ -11,14 +11,13 @@ use std::collections::VecDeque;
 
 use holdfast_wire::message::Readers;
 use holdfast_wire::ops::add_to;
-use holdfast_wire::prefetch::prefetch_to_write;
+use holdfast_wire::prefetch::{prefetch_to_write, warm_successors};
 use holdfast_wire::space::{Extent, LINE_BYTES, PageNo, each_line};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::pages::{Page, Pages, checksum};
-use super::warming::warm_successors;
+use super::pages::{Pages, Record, checksum};
 
 /// Keeping a page's bytes takes as long as emptying this many.
 const COST_OF_KEEPING: usize = 16;
@@ -276,6 +275,7 @@ impl Versions {
     }
 
     /// What counts against the budget.
+    #[inline]
     pub fn size_bytes(&self) -> usize {
         self.stride_count * size_of::<Stride>() + self.undo_bytes
     }
@@ -286,6 +286,7 @@ impl Versions {
         self.pinned.retain(|&stamp| stamp >= time);
     }
 
+    #[inline]
     pub fn horizon(&self) -> Time {
         self.horizon
     }
@@ -342,7 +343,7 @@ impl Versions {
 
     /// Returns the new record's number.
     #[inline]
-    fn record(&mut self, page: &Page, extent: Extent, added: Option<i64>, time: Time) -> u64 {
+    fn record(&mut self, page: &Record, extent: Extent, added: Option<i64>, time: Time) -> u64 {
         // A write has its lines to itself, so no change to the rest of these words can be out of order with it.
         let start = extent.start - extent.start % WORD_BYTES as u16;
         let extent =

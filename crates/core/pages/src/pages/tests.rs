@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::home::versions::Versions;
+use crate::versions::Versions;
 
 const SLOTS: usize = 4;
 const PAGES: u64 = 3 * FEW_RUNS * PAGES_PER_RUN;

@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_replication::StreamId;
 use holdfast_wire::chunk::Piece;
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::encode;
@@ -17,6 +16,9 @@ use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at, places_of
 
 use super::Pages;
 use super::table::Table;
+
+/// Names one stream of a store.
+pub type StreamId = u64;
 
 /// A stream whose reader is too far behind is given up, to be tried again. That is three eighths of the budget, within these bounds.
 const LEAST_BACKLOG_BYTES: usize = 1 << 20;

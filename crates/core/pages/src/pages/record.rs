@@ -5,13 +5,13 @@ use holdfast_wire::time::Time;
 
 use super::content::{Content, checksum};
 
-/// In place of an undo record's number, for a write that the replica's [versions](crate::home::versions) have not seen.
+/// In place of an undo record's number, for a write that the replica's [versions](crate::versions) have not seen.
 pub const NO_UNDO: u64 = 0;
 
 static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 #[derive(Debug)]
-pub struct Page {
+pub struct Record {
     /// None once the page is zeroed: it then only remembers when.
     pub(super) bytes: Option<Content>,
     /// No byte of the page has changed since.
@@ -21,9 +21,9 @@ pub struct Page {
     pub last_undo: u64,
 }
 
-impl Page {
-    pub(super) fn untouched_since(written_at: Time) -> Page {
-        Page { bytes: None, written_at, last_undo: NO_UNDO }
+impl Record {
+    pub(super) fn untouched_since(written_at: Time) -> Record {
+        Record { bytes: None, written_at, last_undo: NO_UNDO }
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! A home's pages.
+//! The present bytes of a home's pages.
 //!
 //! A node has one thread for all its homes, and a home may hold millions of pages. So nothing here visits them all in one go. What
 //! concerns many pages takes effect at once as a note, and the visits are *chores*, which the node does a few thousand at a time:
@@ -12,8 +12,8 @@
 //! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
 
 mod content;
-mod page;
 mod ration;
+mod record;
 mod streams;
 mod table;
 #[cfg(test)]
@@ -28,10 +28,11 @@ use holdfast_wire::space::{Extent, PAGES_PER_RUN, PageNo, Place, page_at, places
 use holdfast_wire::time::Time;
 
 pub use self::content::checksum;
-use self::page::NO_UNDO;
-pub use self::page::Page;
 pub use self::ration::Ration;
+use self::record::NO_UNDO;
+pub use self::record::Record;
 use self::streams::Stream;
+pub use self::streams::StreamId;
 use self::table::Table;
 pub use self::zeroing::Stretch;
 use self::zeroing::Zeroing;
@@ -45,7 +46,7 @@ pub struct Pages {
     table: Table,
     zeroing: Zeroing,
     /// Stands for every page that is missing from the table.
-    absent: Page,
+    absent: Record,
     streams: Vec<Stream>,
     most_backlog_bytes: usize,
     /// How far a sweep has come, and the time before which it forgets.
@@ -73,7 +74,7 @@ impl Pages {
         Pages {
             table: Table::new(slot_count),
             zeroing: Zeroing::default(),
-            absent: Page::untouched_since(Time::ZERO),
+            absent: Record::untouched_since(Time::ZERO),
             streams: Vec::new(),
             most_backlog_bytes: streams::MOST_BACKLOG_BYTES,
             sweep: None,
@@ -85,16 +86,19 @@ impl Pages {
     }
 
     /// How many take up memory. After a large free, that falls for a while.
+    #[inline]
     pub fn count(&self) -> u64 {
         self.table.held.len()
     }
 
     /// The highest [count](Pages::count) since the last call.
+    #[inline]
     pub fn take_peak(&mut self) -> u64 {
         std::mem::replace(&mut self.table.peak, self.table.held.len())
     }
 
     /// Those that were zeroed, and are not swept yet.
+    #[inline]
     pub fn emptied_count(&self) -> usize {
         self.table.emptied.len() as usize
     }
@@ -105,7 +109,7 @@ impl Pages {
     }
 
     #[inline]
-    pub fn get(&self, number: PageNo) -> &Page {
+    pub fn get(&self, number: PageNo) -> &Record {
         let page = self.stored(number);
         if self.zeroing.is_empty() || !page.is_held() {
             return page;
@@ -115,13 +119,13 @@ impl Pages {
 
     /// What stands for the page, if it counts as zeroed.
     #[cold]
-    fn blank_for(&self, number: PageNo) -> Option<&Page> {
+    fn blank_for(&self, number: PageNo) -> Option<&Record> {
         self.zeroing.find(self.place_of(number)).map(|(_, blank)| blank)
     }
 
     /// As it was before any zero that has not visited it yet. That is what its undo records are about.
     #[inline]
-    pub fn stored(&self, page: PageNo) -> &Page {
+    pub fn stored(&self, page: PageNo) -> &Record {
         self.table.get(page).unwrap_or(&self.absent)
     }
 
@@ -144,6 +148,7 @@ impl Pages {
     }
 
     /// No page that is not [known](Pages::known) has changed since.
+    #[inline]
     pub fn absent_since(&self) -> Time {
         self.absent.written_at
     }
@@ -154,6 +159,7 @@ impl Pages {
     }
 
     /// Whether [`Pages::count`] is about to fall.
+    #[inline]
     pub fn is_shrinking(&self) -> bool {
         !self.zeroing.is_empty()
     }
@@ -177,7 +183,7 @@ impl Pages {
     }
 }
 
-/// [Warming](super::warming). Nothing that is asked for need be valid.
+/// Prefetching. Nothing that is asked for need be valid.
 impl Pages {
     #[inline]
     pub fn warm_record(&self, page: PageNo) {
@@ -247,11 +253,11 @@ impl Pages {
         start: u16,
         bytes: &[u8],
         time: Time,
-        record: impl FnOnce(&Page) -> u64,
+        record: impl FnOnce(&Record) -> u64,
     ) {
         self.latest = self.latest.max(time);
         if let Some(ration) = &mut self.ration
-            && !ration.allows(number, self.table.get(number).is_some_and(Page::is_held), !bytes.is_empty())
+            && !ration.allows(number, self.table.get(number).is_some_and(Record::is_held), !bytes.is_empty())
         {
             return;
         }
@@ -306,6 +312,7 @@ impl Pages {
 
 /// Chores. Each page that is visited costs one of the `budget`.
 impl Pages {
+    #[inline]
     pub fn has_chores(&self) -> bool {
         !self.zeroing.is_empty() || self.sweep.is_some()
     }
@@ -344,7 +351,7 @@ impl Pages {
         {
             *budget -= 1;
             self.sweep = self.table.emptied.next(from).map(|place| {
-                let Page { written_at, last_undo, .. } = self.stored(page_at(place));
+                let Record { written_at, last_undo, .. } = self.stored(page_at(place));
                 if *written_at < time && *last_undo < first_undo {
                     self.absent.written_at = self.absent.written_at.max(*written_at);
                     self.table.forget(page_at(place));

@@ -21,7 +21,7 @@ impl Graveyard {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn bury(&self, remains: impl Iterator<Item = ()> + Send + 'static) {
+    pub(crate) fn bury(&self, remains: impl Iterator<Item = ()> + Send + 'static) {
         self.remains().push(Box::new(remains));
     }
 

@@ -7,8 +7,8 @@ use holdfast_wire::space::{PAGES_PER_RUN, PageNo, Place, place_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::SLOTS_PER_HOME;
 
-use super::Page;
-use crate::home::page_map::PageMap;
+use super::Record;
+use crate::page_map::PageMap;
 
 /// A map grows by moving all that it holds, so regions of [indexes](Table::index_of) are dealt to many maps. A region takes a few
 /// milliseconds, and a home of 64 GiB has about two in each map.
@@ -23,6 +23,7 @@ pub struct PlaceSet {
 }
 
 impl PlaceSet {
+    #[inline]
     pub fn len(&self) -> u64 {
         self.len
     }
@@ -56,7 +57,7 @@ impl PlaceSet {
 #[derive(Debug, Default)]
 pub struct Table {
     /// None or [`MAPS`].
-    maps: Vec<PageMap<Page>>,
+    maps: Vec<PageMap<Record>>,
     /// The records that hold bytes. Only a page's first write and its zeroing touch this.
     pub held: PlaceSet,
     /// All the other records.
@@ -98,7 +99,7 @@ impl Table {
     }
 
     #[inline(always)]
-    pub fn get(&self, page: PageNo) -> Option<&Page> {
+    pub fn get(&self, page: PageNo) -> Option<&Record> {
         let index = self.index_of(page);
         self.maps.get(map_of(index))?.get(index)
     }
@@ -118,7 +119,7 @@ impl Table {
 
     /// A record that is missing is made first, as of a page that was `untouched_since` then.
     #[inline]
-    pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Page)) {
+    pub fn change(&mut self, number: PageNo, untouched_since: Time, change: impl FnOnce(&mut Record)) {
         let mut is_new = false;
         let index = self.index_of(number);
         if self.maps.is_empty() {
@@ -126,7 +127,7 @@ impl Table {
         }
         let page = self.maps[map_of(index)].entry_or(index, || {
             is_new = true;
-            Page::untouched_since(untouched_since)
+            Record::untouched_since(untouched_since)
         });
         let was_held = page.is_held();
         change(page);

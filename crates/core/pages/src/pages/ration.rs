@@ -29,6 +29,7 @@ struct Counts {
 }
 
 impl Ration {
+    /// For all the homes of a node together.
     pub fn new(most_pages: u64) -> Ration {
         Ration {
             node: Arc::new(Counts { most: most_pages, ..Counts::default() }),
@@ -37,7 +38,7 @@ impl Ration {
     }
 
     /// Whether a write may be made, after which the page `is_held`.
-    pub fn allows(&mut self, page: PageNo, was_held: bool, is_held: bool) -> bool {
+    pub(super) fn allows(&mut self, page: PageNo, was_held: bool, is_held: bool) -> bool {
         let Counts { most, held, peak, dropped } = &*self.node;
         match (was_held, is_held) {
             (true, false) => _ = held.fetch_sub(1, Relaxed),
@@ -55,6 +56,7 @@ impl Ration {
         true
     }
 
+    /// Whether a write was dropped.
     pub fn is_exceeded(&self) -> bool {
         self.node.dropped.load(Relaxed) > 0
     }

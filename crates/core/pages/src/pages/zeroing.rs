@@ -9,7 +9,7 @@ use std::ops::Range;
 use holdfast_wire::space::Place;
 use holdfast_wire::time::Time;
 
-use super::Page;
+use super::Record;
 
 /// A stretch of places, and when it was zeroed.
 pub type Stretch = (Range<Place>, Time);
@@ -22,7 +22,7 @@ pub struct Zeroing(BTreeMap<Place, Blank>);
 struct Blank {
     end: Place,
     /// Stands for each page of the stretch that holds bytes.
-    page: Page,
+    page: Record,
 }
 
 impl Zeroing {
@@ -32,7 +32,7 @@ impl Zeroing {
     }
 
     /// The stretch that has this place, and what stands for its pages.
-    pub fn find(&self, place: Place) -> Option<(Range<Place>, &Page)> {
+    pub fn find(&self, place: Place) -> Option<(Range<Place>, &Record)> {
         let (&start, blank) = self.0.range(..=place).next_back()?;
         (place < blank.end).then_some((start..blank.end, &blank.page))
     }
@@ -71,7 +71,7 @@ impl Zeroing {
 
     fn insert(&mut self, places: Range<Place>, time: Time) {
         if !places.is_empty() {
-            self.0.insert(places.start, Blank { end: places.end, page: Page::untouched_since(time) });
+            self.0.insert(places.start, Blank { end: places.end, page: Record::untouched_since(time) });
         }
     }
 }

@@ -43,10 +43,12 @@ impl<V> PageMap<V> {
         PageMap { is_roomy: true, ..PageMap::default() }
     }
 
+    /// How many entries it has.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Whether it has none.
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
@@ -59,11 +61,13 @@ impl<V> PageMap<V> {
         prefetch(first.wrapping_add(1));
     }
 
+    /// The page's entry.
     #[inline(always)]
     pub fn get(&self, page: PageNo) -> Option<&V> {
         self.places[self.find(key_of(page)).ok()?].as_ref().map(|(_, value)| value)
     }
 
+    /// The page's entry, to be changed.
     #[inline]
     pub fn get_mut(&mut self, page: PageNo) -> Option<&mut V> {
         let at = self.find(key_of(page)).ok()?;
@@ -81,11 +85,13 @@ impl<V> PageMap<V> {
         &mut self.places[at].get_or_insert_with(|| (key, make())).1
     }
 
+    /// Takes the page's entry out.
     #[inline]
     pub fn remove(&mut self, page: PageNo) -> Option<V> {
         self.remove_if(page, |_| true)
     }
 
+    /// The same, if the entry `goes`.
     #[inline]
     pub fn remove_if(&mut self, page: PageNo, goes: impl FnOnce(&V) -> bool) -> Option<V> {
         let mut gap = self.find(key_of(page)).ok()?;
@@ -111,6 +117,7 @@ impl<V> PageMap<V> {
         self.places.iter().flatten().map(|(key, value)| (key.get() - 1, value))
     }
 
+    /// In no particular order.
     pub fn into_values(self) -> impl Iterator<Item = V> {
         self.places.into_iter().flatten().map(|(_, value)| value)
     }

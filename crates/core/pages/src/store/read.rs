@@ -1,0 +1,171 @@
+//! Line times, which are always at hand, and bytes, which may be pending.
+
+use std::cell::RefCell;
+
+use holdfast_wire::space::{Extent, LineMask, PageNo, Place};
+use holdfast_wire::time::Time;
+use rustc_hash::FxHashMap;
+
+use super::PageStore;
+use crate::pages::Record;
+
+/// The page's bytes are not in memory, and have been asked for. Read again after its [page-in](PageStore::page_in).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pending(pub PageNo);
+
+/// The pages whose bytes cannot be read at once. A read takes the store by reference, and may note a fault.
+#[derive(Debug, Default)]
+pub(super) struct Cold {
+    /// All that a read looks at while none is cold.
+    is_any: bool,
+    /// For each, whether a read has asked for it.
+    is_wanted: RefCell<FxHashMap<PageNo, bool>>,
+    faults: RefCell<Vec<PageNo>>,
+}
+
+impl Cold {
+    /// Returns false if the page is not cold.
+    #[cold]
+    fn note_fault(&self, page: PageNo) -> bool {
+        let mut cold = self.is_wanted.borrow_mut();
+        let Some(is_wanted) = cold.get_mut(&page) else { return false };
+        if !*is_wanted {
+            *is_wanted = true;
+            self.faults.borrow_mut().push(page);
+        }
+        true
+    }
+}
+
+/// One page, as it is now.
+#[derive(Clone, Copy)]
+pub struct Page<'a> {
+    store: &'a PageStore,
+    number: PageNo,
+    record: &'a Record,
+}
+
+/// Line times.
+impl Page<'_> {
+    /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
+    #[inline]
+    pub fn changed_at(&self, lines: LineMask, early_enough: Time) -> Time {
+        self.record.changed_at(lines, early_enough)
+    }
+
+    /// The lines that may have changed after `time`.
+    pub fn changed_lines(&self, time: Time) -> LineMask {
+        self.record.changed_lines(time)
+    }
+
+    /// No byte of the page has changed since.
+    #[inline]
+    pub fn written_at(&self) -> Time {
+        self.record.written_at
+    }
+
+    /// Whether it has bytes, cold or not. Any other page reads as zero.
+    #[inline]
+    pub fn is_held(&self) -> bool {
+        self.record.is_held()
+    }
+}
+
+/// Bytes.
+impl<'a> Page<'a> {
+    /// What the extent of this page holds.
+    #[inline(always)]
+    pub fn read(&self, extent: Extent) -> Result<&'a [u8], Pending> {
+        self.store.fetch([self.number])?;
+        Ok(self.record.read(extent))
+    }
+
+    /// Appends what the extent held at `stamp`. Returns false if that is no longer known.
+    pub fn read_past(&self, extent: Extent, stamp: Time, out: &mut Vec<u8>) -> Result<bool, Pending> {
+        let PageStore { pages, versions, .. } = self.store;
+        self.store.fetch([self.number])?;
+        Ok(versions.as_ref().is_some_and(|versions| versions.read_past(extent, stamp, pages, out)))
+    }
+
+    /// Whether a read would be pending. For a reader that would rather do without the page than have it fetched.
+    #[inline]
+    pub fn is_cold(&self) -> bool {
+        self.store.cold.is_any && self.store.cold.is_wanted.borrow().contains_key(&self.number)
+    }
+}
+
+impl PageStore {
+    /// Any number will do.
+    #[inline(always)]
+    pub fn page(&self, number: PageNo) -> Page<'_> {
+        Page { store: self, number, record: self.pages.get(number) }
+    }
+
+    /// As a stream may show it: without the zeroes that are only [noted](PageStore::notes). For tests of old checkpoints.
+    #[doc(hidden)]
+    pub fn page_before_zeroes(&self, number: PageNo) -> Page<'_> {
+        Page { store: self, number, record: self.pages.stored(number) }
+    }
+
+    /// The places, from this one on, of the pages that hold bytes or were zeroed since [`PageStore::absent_since`].
+    pub fn known(&self, from: Place) -> impl Iterator<Item = Place> {
+        self.pages.known(from)
+    }
+
+    /// No page that is not [known](PageStore::known) has changed since.
+    #[inline]
+    pub fn absent_since(&self) -> Time {
+        self.pages.absent_since()
+    }
+
+    /// Starts to fetch the page's record into the processor's cache. The page need not be valid.
+    #[inline]
+    pub fn warm_record(&self, page: PageNo) {
+        self.pages.warm_record(page);
+    }
+
+    /// The same for bytes, with their times and checksums. This waits for the page's record.
+    #[inline]
+    pub fn warm_bytes(&self, extent: Extent) {
+        self.pages.warm_bytes(extent);
+    }
+
+    /// Records and then bytes, each for all the extents.
+    #[inline]
+    pub fn warm(&self, extents: impl Iterator<Item = Extent> + Clone) {
+        self.pages.warm(extents);
+    }
+}
+
+/// Paging.
+impl PageStore {
+    /// Asks for all the cold ones among these pages at once. Pending on the last of them.
+    #[inline]
+    pub fn fetch(&self, pages: impl IntoIterator<Item = PageNo>) -> Result<(), Pending> {
+        if !self.cold.is_any {
+            return Ok(());
+        }
+        let cold = pages.into_iter().filter(|&page| self.cold.note_fault(page));
+        cold.last().map_or(Ok(()), |page| Err(Pending(page)))
+    }
+
+    /// Makes a page cold, if it has bytes and is not cold already. It stays so however it is written.
+    pub fn evict(&mut self, page: PageNo) {
+        if self.pages.stored(page).is_held() {
+            self.cold.is_wanted.get_mut().entry(page).or_insert(false);
+            self.cold.is_any = true;
+        }
+    }
+
+    /// The cold pages that reads have newly asked for. Each must be answered by a [`PageStore::page_in`].
+    pub fn take_faults(&mut self) -> Vec<PageNo> {
+        self.cold.faults.take()
+    }
+
+    /// The page's bytes have arrived. One that is not cold is left as it is.
+    pub fn page_in(&mut self, page: PageNo) {
+        let is_wanted = self.cold.is_wanted.get_mut();
+        is_wanted.remove(&page);
+        self.cold.is_any = !is_wanted.is_empty();
+    }
+}

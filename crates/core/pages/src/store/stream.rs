@@ -1,0 +1,83 @@
+//! Copying pages to another store while they change.
+
+use bytes::Bytes;
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::time::Time;
+
+use super::PageStore;
+use crate::pages::{StreamId, Stretch};
+
+/// Which pages a stream carries.
+#[derive(Clone, Copy, Debug)]
+pub enum Selection<'a> {
+    /// For a checkpoint, or a replica's copy.
+    All,
+    /// For a slot that moves.
+    Slot(SlotId),
+    /// For a repair.
+    Named(&'a [PageNo]),
+}
+
+/// Sending.
+impl PageStore {
+    /// It collects every write to the pages that it has passed, until it is closed.
+    pub fn open_stream(&mut self, id: StreamId, selection: Selection) {
+        match selection {
+            Selection::All => self.pages.open_stream(id, None),
+            Selection::Slot(slot) => self.pages.open_stream(id, Some(slot)),
+            Selection::Named(pages) => self.pages.open_stream_of(id, pages),
+        }
+    }
+
+    /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if the stream has
+    /// overrun, and is closed. A chunk is a run of [`Piece::Bytes`](holdfast_wire::chunk::Piece::Bytes).
+    pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
+        self.pages.stream(id, chunk_bytes)
+    }
+
+    /// It need not be open.
+    pub fn close_stream(&mut self, id: StreamId) {
+        self.pages.close_stream(id);
+    }
+
+    /// What a copy needs beside the stream: [`PageStore::absent_since`], and the zeroed pages whose bytes the stream may still show.
+    pub fn notes(&self) -> (Time, Vec<Stretch>) {
+        self.pages.notes()
+    }
+
+    /// Whether a copy of the slot would need those notes.
+    pub fn is_zeroing(&self, slot: SlotId) -> bool {
+        self.pages.is_zeroing(slot)
+    }
+}
+
+/// Receiving.
+impl PageStore {
+    /// Call before each chunk. This store may replace one that is still being freed, and the node may have no room for both.
+    pub fn make_room_to_load(&self, chunk_bytes: usize) {
+        self.pages.graveyard.release(&mut (2 * chunk_bytes.div_ceil(PAGE_BYTES)));
+    }
+
+    /// Takes a piece of a stream, which must fit its page. With no bytes, the page is zeroed. It leaves no old version.
+    pub fn load(&mut self, page: PageNo, start: u16, bytes: &[u8], time: Time) {
+        // A start does no chores, and would otherwise hold every slot that has come and gone since its checkpoint.
+        if !self.pages.stored(page).is_held() {
+            self.make_way(page);
+        }
+        self.pages.write(page, start, bytes, time);
+    }
+
+    /// Takes the sender's [notes](PageStore::notes), once its stream is loaded.
+    pub fn load_notes(&mut self, notes: (Time, Vec<Stretch>)) {
+        self.pages.take_notes(notes);
+    }
+
+    /// Gives a page the content that it has in another store, or zeroes. Its past is then unknown, so the versions are dropped.
+    pub fn replace(&mut self, page: PageNo, source: Option<&PageStore>) {
+        let theirs = source.map(|source| source.pages.get(page));
+        let bytes = theirs.filter(|it| it.is_held()).map_or(&[][..], |it| it.read(Extent::whole(page)));
+        self.versions = None;
+        self.pages.write(page, 0, bytes, theirs.map_or(Time::ZERO, |it| it.written_at));
+    }
+}
