@@ -7,7 +7,6 @@
 //! Each yes proposes a time, and the try commits at the largest. The decision only lets the participants unlock sooner
 //! than they would by settling, so nobody waits for it to arrive.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,9 +25,7 @@ use holdfast_wire::time::{Now, Reading, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::last_votes::HeldBack;
-use super::staging::Staging;
-use super::trailing::{Trailer, Trailing};
+use super::held::{Barriers, Held, Wait};
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
 use crate::Shared;
 use crate::coordinator::clock::Clock;
@@ -51,11 +48,8 @@ pub struct Voting<T> {
     settling: FxHashMap<RequestId, TryKey>,
     /// Keys rise in the order of sending, so none is used twice.
     last_key: TryKey,
-    /// The large tries in `sent` that are still on their way.
-    staged: BTreeMap<TryKey, Staging>,
-    /// The prepares of tries in `sent` that have not gone out.
-    held_back: HeldBack,
-    pub trailing: Trailing,
+    /// What the tries in `sent` have yet to send.
+    pub held: Held,
     /// The last large try was settled. A small one's echo may have let it in too soon, so they now wait for the next.
     is_narrow: bool,
     /// The last epoch in which a try was given up.
@@ -103,9 +97,7 @@ impl<T> Voting<T> {
             sent: FxHashMap::default(),
             settling: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
-            staged: BTreeMap::new(),
-            held_back: HeldBack::default(),
-            trailing: Trailing::default(),
+            held: Held::default(),
             is_narrow: false,
             given_up_in: None,
             direct,
@@ -152,7 +144,7 @@ impl<T> Voting<T> {
             batch.iter().flat_map(|part| &part.returns).map(|it| it.result.peek().len()).sum();
         // An executor has seen to it that its batches are quick, and could not spare the round trip.
         let is_large = ops.len() >= LARGE_BYTES && shares.len() > 1 && batch.is_empty();
-        let echoes = !is_large && (!self.is_narrow || self.staged.is_empty());
+        let echoes = !is_large && (!self.is_narrow || self.held.all_barriers().next().is_none());
         let later_rounds = u8::from(batch.iter().any(|part| part.votes_last));
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
@@ -210,19 +202,19 @@ impl<T> Voting<T> {
             };
             let sent_on = match awaited_ask {
                 Some(first_ask) => {
-                    self.trailing.hold(Trailer { home, prepare, first_ask, began });
+                    self.held.hold(key, Wait::Stamp { home, prepare, first_ask, began });
                     Some(router.generation(home))
                 }
-                None => self.held_back.send(home, prepare, clock, router),
+                None => self.held.send(home, prepare, clock, router),
             };
             ballots.push(Ballot { home, sent_on, yes: false });
         }
         assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
 
         if is_large {
-            let mut staging = Staging::new(ballots.iter().map(|it| it.home), deadline, clock.now());
-            staging.ask(key, clock, router);
-            self.staged.insert(key, staging);
+            let mut barriers = Barriers::new(ballots.iter().map(|it| it.home), deadline, clock.now());
+            barriers.ask(key, clock, router);
+            self.held.hold(key, Wait::Barriers(barriers));
         }
 
         let timeout = self.settle_after
@@ -275,25 +267,23 @@ impl<T> Voting<T> {
     }
 
     pub fn handle_passed(&mut self, home: HomeId, node: NodeId, key: TryKey, reading: Reading) {
-        self.staged.get_mut(&key).into_iter().for_each(|staging| staging.note_arrival(home, node, reading));
+        if let Some(barriers) = self.held.barriers_of(key) {
+            barriers.note_arrival(home, node, reading);
+        }
     }
 
     /// Whether the home's challenge must wait for its answer, because a large try has yet to reach its other homes.
     pub fn defers_echo(&mut self, home: HomeId, node: NodeId, reading: Reading) -> bool {
-        self.staged
-            .values_mut()
-            .fold(false, |defers, staging| staging.defers_echo(home, node, reading) | defers)
+        self.held.all_barriers().fold(false, |defers, (_, it)| it.defers_echo(home, node, reading) | defers)
     }
 
-    /// The echoes that let the homes vote on the large tries which they all have.
-    pub fn release_staged(&mut self, clock: &Clock) -> Vec<(NodeId, HomeId, Reading)> {
-        let mut echoes = Vec::new();
-        while let Some((&key, _)) = self.staged.iter().find(|(_, staging)| staging.is_complete()) {
-            let sent = self.sent.get_mut(&key).expect("only a try that is sent is staged");
-            sent.settle_at = clock.now() + sent.timeout;
-            echoes.extend(self.staged.remove(&key).into_iter().flat_map(Staging::into_echoes));
-        }
-        echoes
+    /// The echoes that let the homes vote on a large try which they all have.
+    pub fn release_echoes(&mut self, clock: &Clock) -> Option<Vec<(NodeId, HomeId, Reading)>> {
+        let (key, echoes) = self.held.all_barriers().find_map(|(key, it)| Some((key, it.echoes()?)))?;
+        self.held.end_barriers(key);
+        let sent = self.sent.get_mut(&key).expect("only a try that is sent has barriers");
+        sent.settle_at = clock.now() + sent.timeout;
+        Some(echoes)
     }
 
     /// Counts a replica that holds the prepare. Returns whether a quorum does, which is as good as the leader's yes.
@@ -321,10 +311,10 @@ impl<T> Voting<T> {
         if !sent.is_unanimous() {
             let last = sent.id.witness;
             if sent.ballots.iter().all(|ballot| ballot.yes || ballot.home == last)
-                && self.held_back.note_votes(key, last, sent.time)
+                && self.held.note_votes(key, last, sent.time)
             {
                 sent.settle_at = sent.settle_at.max(clock.now() + sent.timeout);
-                self.held_back.release(clock, router);
+                self.held.release_last_votes(clock, router);
             }
             return None;
         }
@@ -353,7 +343,7 @@ impl<T> Voting<T> {
     pub fn handle_unsure(&mut self, home: HomeId, key: TryKey, clock: &mut Clock, router: &mut Router) {
         let Some(sent) = self.sent.get_mut(&key) else { return };
         sent.settle_at = clock.now();
-        self.staged.remove(&key);
+        self.held.end_barriers(key);
         // The same node may be leading in a new term.
         router.probe(home, clock);
         clock.sweep_now();
@@ -395,10 +385,10 @@ impl<T> Voting<T> {
         for (&key, sent) in &mut self.sent {
             if clock.has_passed(sent.deadline) && !clock.is_in_grace(sent.sent_at) {
                 expired.push(key);
-            } else if let Some(staging) = self.staged.get_mut(&key) {
-                staging.ask(key, clock, router);
-                if sent.may_be_lost(live, clock, router) || clock.now() >= staging.until {
-                    self.staged.remove(&key);
+            } else if let Some(barriers) = self.held.barriers_of(key) {
+                barriers.ask(key, clock, router);
+                if sent.may_be_lost(live, clock, router) || clock.now() >= barriers.until {
+                    self.held.end_barriers(key);
                 }
             } else if let Some(request) = sent.chase(live, clock, router) {
                 self.settling.insert(request, key);
@@ -443,10 +433,7 @@ impl<T> Voting<T> {
         router: &mut Router,
     ) -> Option<Ended<T>> {
         let Sent { ticket, caller, id, asked, .. } = self.sent.remove(&key)?;
-        self.staged.remove(&key);
-        self.trailing.discard(key);
-        self.held_back.discard(key);
-        self.held_back.release(clock, router);
+        self.held.discard(key, clock, router);
         if let Some((request, _)) = asked {
             self.settling.remove(&request);
         }

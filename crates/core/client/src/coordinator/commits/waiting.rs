@@ -19,14 +19,9 @@ use crate::port::Failure;
 
 const MAX_LARGE_BYTES_IN_FLIGHT: usize = 32 << 20;
 
-/// Each queue is first come, first served.
 pub struct Waiting<T> {
-    /// Waiting for a stamp.
-    unstamped: Vec<Unsent<T>>,
-    /// Waiting for a leader.
-    unrouted: Vec<Unsent<T>>,
-    /// Large, and waiting for room.
-    oversize: Vec<Unsent<T>>,
+    /// By [`Lack`], each first come, first served.
+    queue: [Vec<Unsent<T>>; 3],
     /// The large tries that are sent, with their sizes and when. Either one, or at most [`MAX_LARGE_BYTES_IN_FLIGHT`] in all.
     large: Vec<(TryKey, usize, Now)>,
 }
@@ -36,6 +31,7 @@ pub struct Waiting<T> {
 pub enum Lack {
     Stamp,
     Leader,
+    /// Only a large one.
     Room,
 }
 
@@ -63,15 +59,15 @@ impl<T> Unsent<T> {
 
 impl<T> Waiting<T> {
     pub fn new() -> Waiting<T> {
-        Waiting { unstamped: Vec::new(), unrouted: Vec::new(), oversize: Vec::new(), large: Vec::new() }
+        Waiting { queue: Default::default(), large: Vec::new() }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unstamped.is_empty() && self.unrouted.is_empty() && self.oversize.is_empty()
+        self.queue.iter().all(Vec::is_empty)
     }
 
     pub fn has_id(&self, id: TryId) -> bool {
-        self.unstamped.iter().chain(&self.unrouted).chain(&self.oversize).any(|unsent| unsent.commit.id == id)
+        self.queue.iter().flatten().any(|unsent| unsent.commit.id == id)
     }
 
     /// Passes the commit on, fails it, or keeps it. `latest` is the latest time that this compute node knows.
@@ -141,7 +137,7 @@ impl<T> Waiting<T> {
     }
 
     fn keep(&mut self, unsent: Unsent<T>, lack: Lack) -> Verdict<T> {
-        self.queue(lack).push(unsent);
+        self.queue[lack as usize].push(unsent);
         Verdict::Waits
     }
 
@@ -151,28 +147,20 @@ impl<T> Waiting<T> {
             // By then a large try is stuck at some home, and no longer in a queue.
             self.large.retain(|&(.., sent_at)| clock.now() < sent_at + clock.timers().outage * 2);
         }
-        std::mem::take(self.queue(lack))
+        std::mem::take(&mut self.queue[lack as usize])
     }
 
     /// The commits that lacked a stamp, and for which that of this ask is new enough.
     pub fn take_stamped(&mut self, ask: u64, tries: &OpenTries) -> Vec<Unsent<T>> {
         let is_due =
             |it: &mut Unsent<T>| tries.get(it.caller.number).is_none_or(|open| open.first_ask() <= ask);
-        take_where(&mut self.unstamped, is_due)
-    }
-
-    fn queue(&mut self, lack: Lack) -> &mut Vec<Unsent<T>> {
-        match lack {
-            Lack::Stamp => &mut self.unstamped,
-            Lack::Leader => &mut self.unrouted,
-            Lack::Room => &mut self.oversize,
-        }
+        take_where(&mut self.queue[Lack::Stamp as usize], is_due)
     }
 
     fn has_room_for(&self, bytes: usize) -> bool {
         let in_flight = || self.large.iter().map(|&(_, bytes, _)| bytes).sum::<usize>();
         bytes < LARGE_BYTES
-            || (self.oversize.is_empty()
+            || (self.queue[Lack::Room as usize].is_empty()
                 && (self.large.is_empty() || in_flight() + bytes <= MAX_LARGE_BYTES_IN_FLIGHT))
     }
 
