@@ -83,6 +83,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [leaders-path](decisions/leaders-path.md): flat messages, decisions that ride, and a budget that waiting for memory broke
 - [loops](decisions/loops.md): fewer instructions for a try, prefetches that were lost, and why a flush is six requests
 - [batching](decisions/batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
+- [waits-and-rounds](decisions/waits-and-rounds.md): one queue for held prepares at each end, and one module for deadlines
 - [rounds](decisions/rounds.md): what shapes a node's rounds, and a second thread for its links that gained little
 - [long-beat](decisions/long-beat.md): fewer entries, flushes and rounds where a machine is short of cores
 - [node-counts](decisions/node-counts.md): the nodes beside the yardstick, small gains, and why the bytes written stay

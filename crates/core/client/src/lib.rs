@@ -29,7 +29,7 @@ pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Moment, Try};
 pub use cache::Cache;
 pub use calls::{BusyAddresses, Sent, recall_calls, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
-pub use holdfast_overlay::Pace;
+pub use holdfast_overlay::rounds::Pace;
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome, outcome_of};
 pub use shared::Shared;
 pub use slow_log::SlowLog;

@@ -12,7 +12,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
 use crate::links::Links;
-use crate::timetable::Timetable;
+use crate::rounds::Timetable;
 
 /// The program's part.
 #[derive(Debug)]

@@ -5,8 +5,7 @@
 //! it. It sends them message batches, with the envelopes of all its machine's processes and those that are passing through; one such hop
 //! for each dimension reaches any machine. Raft's own messages keep their direct links.
 //!
-//! - `pace`: how many packets a process can afford, with or without cells, and so what it does between two rounds
-//! - `timetable`: when the message batches leave. That is at once under a light load, and under a heavy one when they have filled
+//! - [`rounds`]: when entries, flushes and packets leave, with or without cells. That is at once under a light load, and under a heavy one when they have filled
 //! - `shortcuts`: whether the load is so light that envelopes had better go straight to their machines
 //! - `links`: the message batches' answers, which say within a third of a second that a way in use is blocked
 //! - `receipts`: the message batches' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
@@ -26,22 +25,19 @@ mod briefings;
 mod bypass;
 mod links;
 mod own_asks;
-mod pace;
 mod receipts;
 mod relay;
+pub mod rounds;
 mod router;
 mod shortcuts;
 mod stamps;
 mod stragglers;
-mod timetable;
 mod uplink;
 
 pub use self::briefings::{Briefings, FEW_CHANGES};
 pub use self::bypass::{Bypasses, Forwarder};
-pub use self::pace::{BEAT, Pace, Pause};
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;
 pub use self::stragglers::Lag;
-pub use self::timetable::{Departures, Timetable};
 pub use self::uplink::Uplink;

@@ -16,7 +16,7 @@ use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 
 use crate::receipts::{ECHO_DELAY, Receipts};
-use crate::timetable::Timetable;
+use crate::rounds::Timetable;
 
 /// A message batch is closed once it holds this much. It then leaves with the round, so nothing piles up here.
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;

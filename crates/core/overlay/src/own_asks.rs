@@ -5,7 +5,7 @@
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
 
-use crate::timetable::Timetable;
+use crate::rounds::Timetable;
 
 /// Fewer in a second come from idle programs, and are not worth the links to the root.
 const LEAST_ASKS: u32 = 10;

@@ -18,8 +18,8 @@ use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
 use holdfast_wire::voucher::Voucher;
 
 use crate::briefings::Briefings;
+use crate::rounds::Departures;
 use crate::stamps::Tally;
-use crate::timetable::Departures;
 
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 64;

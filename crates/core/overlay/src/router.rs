@@ -28,9 +28,9 @@ use rustc_hash::FxHashMap;
 
 use crate::links::Links;
 use crate::own_asks::OwnAsks;
+use crate::rounds::{Departures, Timetable};
 use crate::shortcuts::Shortcuts;
 use crate::stragglers::Stragglers;
-use crate::timetable::{Departures, Timetable};
 
 /// Round trips that wait in queues vary by about so much.
 const ROUND_TRIPS_OF_SLACK: u32 = 4;

@@ -12,7 +12,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
 use rustc_hash::FxHashMap;
 
-use crate::timetable::Timetable;
+use crate::rounds::Timetable;
 
 /// What a new link costs, in packets.
 const PACKETS_PER_DIAL: u32 = 13;

@@ -13,7 +13,7 @@ use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
 
 use crate::links::Links;
-use crate::timetable::Timetable;
+use crate::rounds::Timetable;
 
 /// The first two may share a machine. If the next two limp as well, they probably all do.
 const CHOICES_WHEN_LIMPING: usize = 4;

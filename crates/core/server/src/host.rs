@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_overlay::Departures;
+use holdfast_overlay::rounds::Rounds;
 use holdfast_pages::Graveyard;
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
@@ -30,8 +30,7 @@ pub(crate) struct Shared {
     pub version_budgets: VersionBudgets,
     pub stamp_ages: StampAges,
     pub graveyard: Graveyard,
-    /// When log entries leave, while this machine keeps to the timetable.
-    pub entry_departures: Option<Departures>,
+    pub rounds: Rounds,
 }
 
 pub(crate) fn new_host(config: Config) -> Host {
@@ -56,7 +55,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         lease: HeldLease::default(),
         stamp_ages: StampAges::default(),
         graveyard: Graveyard::default(),
-        entry_departures: None,
+        rounds: Rounds::default(),
         version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },
     };
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)

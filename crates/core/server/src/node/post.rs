@@ -146,7 +146,7 @@ impl Node {
             lag_us: lag.as_micros(),
             is_busy: router.is_busy(cx.clock.now),
         };
-        cx.shared.entry_departures = router.entry_departures(cx.clock.now);
+        cx.shared.rounds.follow_timetable(router.entry_departures(cx.inputs.clock.now));
         router.send(offer, cx.clock.now, &mut cx.outbox.messages);
     }
 }

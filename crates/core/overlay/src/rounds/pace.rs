@@ -3,7 +3,7 @@
 //! A round takes all that has arrived, and sends and logs all that comes of it. So rounds grow with the load by themselves, and with
 //! few peers nothing waits. But a loop with many peers would send nearly empty packets until it is out of CPU. So each process has an
 //! *allowance* of packets, by its driver's measure of what one costs. One that overdraws it *rests*, while the next round's messages
-//! pile up. A node in a cell passes on others' messages and must always listen, so it keeps to the [timetable](crate::Timetable) instead.
+//! pile up. A node in a cell passes on others' messages and must always listen, so it keeps to the [timetable](super::Timetable) instead.
 //!
 //! Waking a core takes longer than a light round. So where cores are spare, a loop with steady traffic *polls* before it sleeps.
 
@@ -12,8 +12,8 @@ use std::time::Duration;
 use holdfast_wire::links::Sent;
 use holdfast_wire::time::Now;
 
-/// About one flush. No entry, frame or poll waits for longer. The other times here are in proportion, and only speed depends on them.
-pub const BEAT: Duration = Duration::from_millis(1);
+use super::BEAT;
+
 /// For how long unused allowance is kept, and traffic is remembered.
 const BEATS_REMEMBERED: u32 = 20;
 /// Signs of life stay well below this.
@@ -42,7 +42,7 @@ pub struct Pause {
 
 /// A debt of time, which grows with each packet and which the clock pays off.
 #[derive(Debug, Default)]
-pub(crate) struct Debt {
+pub(super) struct Debt {
     paid_at: Now,
 }
 

@@ -20,7 +20,7 @@ use std::time::Duration;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
-use crate::pace::Debt;
+use super::pace::Debt;
 
 /// What replication takes of each period: in packets, and in steps.
 const REPLICATION_PACKETS: u32 = 4;
@@ -42,11 +42,17 @@ pub struct Departures {
 
 impl Departures {
     /// At each multiple of the period, by a clock that is so far `ahead` of the node's own.
-    pub fn every(period: Duration, ahead: Duration) -> Departures {
+    #[inline]
+    pub(super) fn every(period: Duration, ahead: Duration) -> Departures {
         Departures { period_us: period.as_micros() as u64, shift_us: ahead.as_micros() as u64 }
     }
 
+    pub(super) fn period(self) -> Duration {
+        Duration::from_micros(self.period_us)
+    }
+
     /// The first departure after `at`.
+    #[inline]
     pub fn after(self, at: Now) -> Now {
         let at_us = at.as_micros() as u64;
         Now::from_micros(at_us + self.period_us - (at_us + self.shift_us) % self.period_us)
