@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -48,7 +48,14 @@ impl Sweeper {
     /// `space` must not keep the process attached. If there is no thread to be had, other processes and later loads sweep.
     pub fn start(&self, space: Space) {
         let sections = Sections::in_background(space);
-        let thread = spawn_without_signals("holdfast-sweep", move || sections.space.0.sweeper.run(&sections));
+        let (preparing, prepared) = mpsc::channel::<()>();
+        let thread = spawn_without_signals("holdfast-sweep", move || {
+            crate::prepare_thread();
+            drop(preparing);
+            sections.space.0.sweeper.run(&sections);
+        });
+        // The C library aborts a program that has used up its memory before a new thread has made its thread-locals.
+        let _ = prepared.recv();
         lock(&self.state).thread = thread.ok();
     }
 
