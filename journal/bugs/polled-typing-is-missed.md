@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: On another user's terminal, a restarted copy 0 that reads only what is waiting misses what its predecessor took, and the run exits with 0. So it does if all those reads came just beside a Ctrl-Z or `fg`.
-workaround: Give it a file or a pipe.
-tests: [`polled-typing-is-missed`](../../testing/cases/cases/polled-typing-is-missed.py)
+status: fixed
 ---
-# polled-typing-is-missed: a successor that only polls its terminal misses what was read (open)
+# polled-typing-is-missed: a successor that only polled its terminal missed what was read
 
 **Found by** the model that fixed [trap-types-enter](trap-types-enter.md).
 
@@ -16,4 +12,6 @@ It takes a terminal of another user, a user with no inotify instance left, or th
 
 **Tried.** A line that always waits made a program that had read nothing see an Enter that nobody typed. Refusing the restart failed runs that read nothing, and that worked in 0.2.0.
 
-**Test.** The case `polled-typing-is-missed`. It is expected to fail.
+**Fix.** The run reads the terminal itself, and gives each copy 0 all of it through a pipe, which it fills before the start. See [commands-act-on-facts](../decisions/commands-act-on-facts.md#runs-input).
+
+**Test.** The case `polled-typing-is-missed`.

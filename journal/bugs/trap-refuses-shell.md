@@ -1,11 +1,7 @@
 ---
-status: open
-kind: crashes
-summary: On another user's terminal, or after Ctrl-Z, a run fails in place of restarting a copy 0 that is an interactive shell, as in `bash -ic`, although it has read nothing. New in 0.3.0.
-workaround: Give the run `</dev/null`, or leave out `-i`.
-tests: [`trap-refuses-shell`](../../testing/cases/cases/trap-refuses-shell.py)
+status: fixed
 ---
-# trap-refuses-shell: a restarted copy 0 cannot be an interactive shell on another user's terminal (open)
+# trap-refuses-shell: a restarted copy 0 could not be an interactive shell on another user's terminal
 
 **Found by** a model reading the fix of [others-terminal-torn](trap-types-enter.md), which made it.
 
@@ -13,6 +9,6 @@ tests: [`trap-refuses-shell`](../../testing/cases/cases/trap-refuses-shell.py)
 
 **Cause.** The copy may have read, so its successor runs in the background, on a terminal of its own. An interactive shell stops itself until it has the real one, which looks like a read of `/dev/tty`.
 
-**Why it is open.** With the real terminal, a successor can get the rest of a torn input, which is worse. Nothing else was built.
+**Fix.** That of [polled-typing-is-missed](polled-typing-is-missed.md), which deleted the trap. The copy has no controlling terminal, so a shell waits for none.
 
-**Test.** The case `trap-refuses-shell`. It is expected to fail.
+**Test.** The case `trap-refuses-shell`.

@@ -1,6 +1,7 @@
-"""`holdfast run` restarts a killed copy. Here it was started from a terminal with `setsid`, and the shell goes on reading commands from
-that terminal. The program never reads its input. It is killed once, and must be started again. The control types nothing."""
+"""`holdfast run` restarts a killed copy. Here it was started from a terminal with `setsid`, and the shell competes with it for
+what is typed. The program never reads its input. It is killed once, and must be started again. The control types nothing."""
 import pty
+from contextlib import suppress
 from lab import *
 
 
@@ -11,7 +12,8 @@ def main(turn):
     need(within(60, Path("started").exists), "the program did not start")
     if FAULT:
         os.write(keyboard, b"ls\n")
-        os.read(terminal, 3)
+        with suppress(BlockingIOError):
+            os.read(os.open(os.ttyname(terminal), os.O_NONBLOCK | os.O_NOCTTY), 3)
     Path("typed").touch()
     words = run.communicate()[1]
     say(words)

@@ -1,17 +1,18 @@
-"""Copy 0 gives the terminal to a process group of its own, reads a line that is typed later, and is killed. The run must fail."""
+"""Copy 0 tries to give the terminal to a process group of its own, reads a line that is typed later, and is killed.
+Its successor must get that line too."""
 import pty
 from lab import *
 
 COPY = """
-import os, signal, time
-if not os.path.exists("ready"):
+import contextlib, os, signal, time
+is_first = not os.path.exists("ready")
+if is_first:
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
-    os.setpgid(0, 0); os.tcsetpgrp(0, os.getpid())
+    os.setpgid(0, 0)
+    with contextlib.suppress(OSError): os.tcsetpgrp(os.open("/dev/tty", os.O_RDWR), os.getpid())
     time.sleep(1); open("ready", "w").close()
-    os.read(0, 9); time.sleep(1)
-    os.tcsetpgrp(0, os.getpgid(os.getppid()))
-    os.kill(os.getpid(), 9)
-os.read(0, 9)
+with open("firsts", "ab") as firsts: firsts.write(os.read(0, 2))
+if is_first: os.kill(os.getpid(), 9)
 """
 
 
@@ -20,4 +21,5 @@ def main(turn: int) -> None:
     run = subprocess.Popen(["setsid", "--ctty", "--wait", HOLDFAST, "run", "--dir", "state", "--", sys.executable, "-c", COPY], stdin=terminal)
     need(within(60, Path("ready").exists), "the program did not start")
     os.write(keyboard, b"1\n2\n")
-    promise(run.wait(90), "the successor got the second line, and the run exited with 0")
+    code, firsts = run.wait(90), Path("firsts").read_text().split()
+    promise(code == 0 and firsts == ["1", "1"], f"the run exited with {code}, after the first lines {firsts}")

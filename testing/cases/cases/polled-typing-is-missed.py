@@ -1,10 +1,9 @@
-"""On another user's terminal, copy 0 takes a line only if one is waiting, and is killed. Its successor must get that, or the run must fail."""
+"""On another user's terminal, copy 0 takes a line only if one is waiting, and is killed. Its successor must find that line waiting."""
 from cases.typed_input import run_as_nobody
 from lab import *
 
-KNOWN = ("polled-typing-is-missed", "the successor saw no input")
-
 
 def main(turn: int) -> None:
-    code = run_as_nobody("read -t 0 && read a; mkdir killed && kill -9 $$; echo $a >line", b"1\n")
-    promise(code or Path("line").read_text() == "1\n", "the run exited with 0, and the successor saw no input")
+    code = run_as_nobody("read -t 0 && read a; echo $a >>lines; mkdir killed && kill -9 $$; true", b"1\n")
+    lines = Path("lines").read_text().splitlines()
+    promise(code == 0 and lines == ["1", "1"], f"the run exited with {code}, and its copies saw {lines}")

@@ -2,8 +2,6 @@
 from cases.typed_input import run_as_nobody
 from lab import *
 
-KNOWN = ("trap-refuses-shell", "was not restarted")
-
 
 def main(turn: int) -> None:
     code = run_as_nobody("mkdir killed && kill -9 $$; exec bash --norc -ic true", b"")

@@ -88,7 +88,7 @@ impl<'a> Copies<'a> {
             most_restarts,
             copies,
             failure: None,
-            input: Input::find(site.job.is_none())?,
+            input: Input::find(site.job.is_none() && most_restarts == 0)?,
             judge_at: now,
             look_at: now + LOOK_INTERVAL,
             replaced: Vec::new(),
@@ -102,7 +102,6 @@ impl<'a> Copies<'a> {
 
     /// Starts what is due. Returns whether it is time to [judge](Copies::judge) some that have ended.
     pub fn tend(&mut self, cluster: &mut Cluster) -> anyhow::Result<bool> {
-        self.input.tend();
         if !self.replaced.is_empty() && Instant::now() >= self.revoke_at {
             match cluster.shut_out(&self.replaced) {
                 Ok(()) => self.replaced.clear(),

@@ -17,21 +17,20 @@ use rustix::io::{Errno, ioctl_fionbio, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice, tee};
 
-use super::terminal::{self, HasRead, Reads, Trap};
+use super::terminal;
 use crate::folder::TICK;
 
 const MOST_KEPT_MIB: usize = 64;
 const PIPE_BYTES: usize = 1 << 20;
-const TYPED_IS_GONE: &str =
-    "what it may have read from the terminal cannot be read again. Give it a file or /dev/null instead";
+/// The longest line that a terminal holds.
+const LINE_BYTES: usize = 4096;
 
 pub enum Input {
-    Terminal(Option<Reads>),
-    /// An earlier copy may have read from the terminal.
-    TornTerminal(Arc<Trap>),
+    /// The terminal itself, for a copy that is never restarted.
+    Terminal,
     /// A file or a device, and where it stood if it has a position.
     File(File, Option<u64>),
-    /// A pipe, a socket, or in a job a terminal, which can be read only once. A thread has it while a copy runs.
+    /// A pipe, a socket or a terminal, which can be read only once. A thread has it while a copy runs.
     Stream(Option<Stream>, Option<Feeder>),
 }
 
@@ -50,7 +49,7 @@ pub struct Feeder {
 }
 
 impl Input {
-    pub fn find(is_local: bool) -> io::Result<Input> {
+    pub fn find(hands_over_terminal: bool) -> io::Result<Input> {
         let stream = |source, is_typing_over| {
             Input::Stream(
                 Some(Stream { source, kept: Vec::new(), has_forgotten: false, is_typing_over }),
@@ -59,8 +58,8 @@ impl Input {
         };
         let mut source = File::from(stdin().as_fd().try_clone_to_owned()?);
         if source.is_terminal() {
-            return Ok(match is_local {
-                true => Input::Terminal(None),
+            return Ok(match hands_over_terminal {
+                true => Input::Terminal,
                 false => stream(terminal::open_without_waits().unwrap_or(source), Some(false)),
             });
         }
@@ -75,11 +74,9 @@ impl Input {
     pub fn give_to(&mut self, command: &mut Command) -> io::Result<()> {
         match self {
             // Only our group may read the terminal.
-            Input::Terminal(reads) => {
-                *reads = Reads::watch();
+            Input::Terminal => {
                 command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
             }
-            Input::TornTerminal(trap) => trap.set_for(command)?,
             Input::File(file, _) => _ = command.stdin(file.try_clone()?),
             Input::Stream(stream, feeder) => {
                 let (reader, pipe) = io::pipe()?;
@@ -87,9 +84,15 @@ impl Input {
                 let _ = fcntl_setpipe_size(&pipe, PIPE_BYTES);
                 command.stdin(reader);
                 let mut stream = stream.take().expect("it was rewound after the last copy");
+                if stream.is_typing_over.is_some() {
+                    terminal::detach(command);
+                    while stream.take_typing()? {}
+                }
+                // Before the start, since a copy may look only once whether any input is waiting.
+                let written = rustix::io::write(&pipe, &stream.kept)?;
                 let stop = Arc::new(AtomicBool::new(false));
                 let sink = Sink { pipe, stop: stop.clone() };
-                let thread = thread::spawn(move || match stream.feed(&sink) {
+                let thread = thread::spawn(move || match stream.feed(written, &sink) {
                     Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error),
                     _ => Ok(stream),
                 });
@@ -99,16 +102,8 @@ impl Input {
         Ok(())
     }
 
-    /// Call it often while a copy runs.
-    pub fn tend(&mut self) {
-        if let Input::Terminal(Some(reads)) = self {
-            reads.look();
-        }
-    }
-
-    /// Call when the copy has ended. Fails if what it took for the input's end was an error, or if it wanted what is gone.
+    /// Call when the copy has ended. Fails if what it took for the input's end was an error.
     pub fn take_back(&mut self) -> anyhow::Result<()> {
-        ensure!(!matches!(self, Input::TornTerminal(trap) if trap.is_sprung()), TYPED_IS_GONE);
         // A restarted copy has a position of its own, and whoever reads our input next goes on from there.
         if let Input::File(file, Some(_)) = self
             && let Ok(position) = file.stream_position()
@@ -128,13 +123,7 @@ impl Input {
     /// Fails if the next copy cannot have all that the last one was given.
     pub fn rewind(&mut self) -> anyhow::Result<()> {
         match self {
-            Input::Terminal(reads) => match reads.as_mut().map_or(HasRead::Perhaps, Reads::look) {
-                HasRead::No => {}
-                seen => {
-                    *self = Input::TornTerminal(Trap::new(seen == HasRead::Likely).context(TYPED_IS_GONE)?)
-                }
-            },
-            Input::TornTerminal(_) => {}
+            Input::Terminal => unreachable!("a copy that has the terminal is not restarted"),
             Input::File(file, start) => {
                 // With a position of its own, which no surviving child of the last copy can move.
                 if let Ok(again) = File::open("/proc/self/fd/0") {
@@ -193,8 +182,9 @@ impl Sink {
 }
 
 impl Stream {
-    fn feed(&mut self, sink: &Sink) -> io::Result<()> {
-        sink.write(&self.kept)?;
+    /// The pipe has the first `written` bytes already.
+    fn feed(&mut self, written: usize, sink: &Sink) -> io::Result<()> {
+        sink.write(&self.kept[written..])?;
         if self.is_typing_over.is_some() {
             return self.pass_typing_on(sink);
         }
@@ -222,22 +212,30 @@ impl Stream {
         Ok(())
     }
 
-    /// In the background it takes nothing, since that is the shell's.
     fn pass_typing_on(&mut self, sink: &Sink) -> io::Result<()> {
-        let mut buffer = vec![0; PIPE_BYTES];
         while self.is_typing_over == Some(false) {
             sink.wait_for(&self.source, PollFlags::IN)?;
-            match terminal::is_in_foreground().then(|| rustix::io::read(&self.source, &mut buffer[..])) {
-                None | Some(Err(Errno::AGAIN | Errno::INTR)) => thread::sleep(TICK),
-                Some(Ok(0) | Err(Errno::IO)) => self.is_typing_over = Some(true),
-                Some(count) => {
-                    let typed = &buffer[..count?];
-                    self.kept.extend(typed);
-                    sink.write(typed)?;
-                }
+            let written = self.kept.len();
+            match self.take_typing()? {
+                true => sink.write(&self.kept[written..])?,
+                false => thread::sleep(TICK),
             }
         }
         Ok(())
+    }
+
+    /// Keeps the next of what was typed, and returns whether there was any.
+    fn take_typing(&mut self) -> io::Result<bool> {
+        if self.is_typing_over == Some(true) || !terminal::has_typing(&self.source) {
+            return Ok(false);
+        }
+        let mut line = [0; LINE_BYTES];
+        match rustix::io::read(&self.source, &mut line) {
+            Err(Errno::AGAIN | Errno::INTR) => return Ok(false),
+            Ok(0) | Err(Errno::IO) => self.is_typing_over = Some(true),
+            count => self.kept.extend(&line[..count?]),
+        }
+        Ok(true)
     }
 
     /// Shows the copy what the source holds, and takes from it only what the copy reads. The rest may be for a loop around the run.

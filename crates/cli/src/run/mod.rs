@@ -75,7 +75,8 @@ pub struct Args {
     /// How many copies of the program to run [default: the job's --ntasks, or one on each machine]
     #[arg(long, value_name = "N")]
     copies: Option<NonZeroU16>,
-    /// How often each copy is started again, if it is killed or loses its machine
+    /// How often each copy is started again, if it is killed or loses its machine. With 0, and outside a job, copy 0 has the
+    /// terminal itself, as an interactive program needs
     #[arg(long, value_name = "N", default_value_t = 3)]
     restarts: u32,
     /// Stop the program this long before the time limit [default: 90, and 10 for each GB of data; at most half the job]

@@ -84,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let lock = File::open(folder::lock_path(&args.dir))?;
     ensure!(
         !folder::record_path(&args.dir).exists(),
-        "{0} belongs to `holdfast run`. To look at its space, use `holdfast run --dir {0} -- bash`",
+        "{0} belongs to `holdfast run`. To look at its space, use `holdfast run --dir {0} --restarts 0 -- bash`",
         args.dir.display()
     );
     let mut file = load_or_create(&args)?;

@@ -1,0 +1,18 @@
+# `force`, `run` and `up` act on facts, and not on timing
+
+**The problem.** Several commands inferred a fact from when something happened: that a repair had ended, that a copy had read its terminal, that two files were equal, that a folder was the original.
+Each fix of such a guess made the next bug. Five cases were expected failures at `3d4daf35`. Each command now gets the fact, or refuses.
+
+## `run`'s input
+**The guess.** Copy 0 had the terminal itself, and the run watched by inotify whether it had read. If it may have, its successor got a baited terminal that killed it at its first read.
+That took 188 lines, and still [missed a poll](../bugs/polled-typing-is-missed.md) and [refused a shell](../bugs/trap-refuses-shell.md).
+
+**The fact.** The run reads the terminal, as it did under Slurm, so it has all that any copy has seen. It fills the pipe before each start, for programs that poll once. The copy loses `/dev/tty`, which would be a way around the pipe.
+
+| option | why not |
+|---|---|
+| Hand over the terminal, and never restart. | Most runs by hand read nothing, and would lose their restarts. This is what `--restarts 0` does. |
+| Give the copy a pseudo-terminal, and replay into it. | A replay would race with the program's changes of mode, and repeat keys against a screen that has changed. Not built. |
+| Read nothing from a terminal that does not control the run. | `su -c` needs that input, and looks just like `setsid`. |
+
+**Cost.** An interactive program needs `--restarts 0`. A run in the foreground takes what is typed ahead for the shell, as `ssh` and `srun` do, and so does one under `setsid`.
