@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: A folder of `up` that `rsync` copies over its own copy lacks commits, if they were stopped in the same second on different machines, or in different containers. The original is whole.
-workaround: Give `rsync` `--checksum`, or copy into an empty folder.
-tests: [`stopped-together-apart`](../../testing/cases/cases/stopped-together-apart.py)
+status: fixed
 ---
-# stopped-together-rsync-skips: `rsync` skipped the logs of two folders that had stopped together (open across machines)
+# stopped-together-rsync-skips: `rsync` skipped the logs of two folders that had stopped together
 
 **Found by** a model reading the fix of [two-pass-rsync-loses](two-pass-rsync-loses.md), which made a coincidence the rule.
 
@@ -13,8 +9,8 @@ tests: [`stopped-together-apart`](../../testing/cases/cases/stopped-together-apa
 
 **Cause.** Both gave their files the second of the stop, and the names and sizes are the same.
 
-**Fix.** The folders of one cluster take turns at that, a second apart. **Cost.** Each that stops with others takes a second more.
+**First fix.** The folders of one cluster took turns at that, a second apart. The turns held only within one network namespace.
 
-**What is open.** The turns hold within one network namespace. A random time would hold anywhere, but `rsync -u` and the cleaners of scratch folders trust times. A digest of the nodes' files, checked at a copy's start, would also do. It was not built: it must read all the logs at each stop, and must not refuse a folder that 0.2.0 or a hand has changed since.
+**Fix.** `up` lists the digests of the nodes' files when it stops, and a copy that differs from the list is refused. See [commands-act-on-facts](../decisions/commands-act-on-facts.md#copies-of-ups-folder).
 
-**Tests.** The cases `stopped-together`, and `stopped-together-apart`, which is expected to fail.
+**Tests.** The cases `stopped-together` and `stopped-together-apart`, and `a_copy_in_which_any_file_is_not_the_originals_is_refused_by_its_name`.

@@ -15,4 +15,4 @@ status: fixed
 
 **Not covered.** The directory of a node that runs by itself. A torn copy of that is a damaged or old disk, so copy it with `--checksum`, or only while it is stopped.
 
-**Test.** `a_second_pass_over_a_stopped_folder_takes_no_file_for_unchanged`.
+**Since replaced** by the digests of [stopped-together-rsync-skips](stopped-together-rsync-skips.md), which has the tests. A pass that skips a file is now refused.

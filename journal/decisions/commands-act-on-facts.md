@@ -16,3 +16,11 @@ That took 188 lines, and still [missed a poll](../bugs/polled-typing-is-missed.m
 | Read nothing from a terminal that does not control the run. | `su -c` needs that input, and looks just like `setsid`. |
 
 **Cost.** An interactive program needs `--restarts 0`. A run in the foreground takes what is typed ahead for the shell, as `ssh` and `srun` do, and so does one under `setsid`.
+
+## Copies of `up`'s folder
+**The guess.** If `up` slept for a second and then gave each file a new time, `rsync` would copy them all. Two folders that [stopped together](../bugs/stopped-together-rsync-skips.md) got the same time, and taking turns worked only on one machine.
+
+**The fact.** `up` lists each file's digest when it stops. The list has a random name, so no tool skips it. It also holds its own inode and time of birth, so only a copy of it is checked.
+That spares the original a second reading, and leaves damage there to the nodes' own repair. A copy that was changed on purpose starts once its list is deleted.
+
+**Cost.** Each stop reads the nodes' files, where it slept for a second, and so does a copy's first start. A second pass of `rsync` without `--checksum` may now be refused, where the new times had made it whole.

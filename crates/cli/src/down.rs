@@ -36,8 +36,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     while held(&file) {
         ensure!(
             Instant::now() < deadline,
-            "the cluster in {dir} has not stopped yet. It will once `holdfast run` has made its backup, or a suspended \
-             `holdfast up` is resumed"
+            "the cluster in {dir} has not stopped yet. It will once `holdfast run` has made its backup, or `holdfast up` \
+             has read the nodes' files for their digests. If either is suspended, resume it"
         );
         // Each time, since one that is just starting has yet to write its number.
         File::create(&path).context("cannot stop the cluster; run this as the user who started it")?;

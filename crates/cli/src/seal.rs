@@ -16,9 +16,9 @@ const NAME: &str = "holdfast.seal";
 const DRAFT_NAME: &str = ".seal.new";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
-type Identity = (u64, Option<SystemTime>);
+pub type Identity = (u64, Option<SystemTime>);
 
-fn identity_of(file: &File) -> io::Result<Identity> {
+pub fn identity_of(file: &File) -> io::Result<Identity> {
     let found = file.metadata()?;
     Ok((found.ino(), found.created().ok()))
 }

@@ -1,4 +1,4 @@
-"""A folder of `up` and its copy are stopped together. `rsync` must be able to tell their files apart."""
+"""A folder of `up` and its copy are stopped together. If `rsync` then skips a file, `up` must refuse the result."""
 from cases.twin_folders import stop_together
 
 

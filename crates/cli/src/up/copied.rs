@@ -4,35 +4,26 @@ use std::fs::{self, File};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::ensure;
 use holdfast_admin::local::{cluster_file_in, loopback};
 use holdfast_transport::{ClusterFile, split_address};
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
+use super::{IN_USE_FILE, digests};
 use crate::folder::{TICK, write_json};
 use crate::owner::{Owner, Relation, node_directories};
 use crate::seal;
 
 const OWNER_FILE: &str = "up.json";
-/// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
-const IN_USE_FILE: &str = "in-use";
 /// An `up` that has just let go of its folder may have yet to let go of the name.
 const TRIES_FOR_NAME: u32 = 20;
-/// Half of the time for which `holdfast down` waits. The one that has the turn may be suspended.
-const TRIES_FOR_DATING: u32 = 600;
 
 /// Of all folders with this cluster at these addresses, only one on the machine gets this at a time.
 pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
     let port = split_address(&file.nodes()[0].address).map_or(0, |(_, port)| port);
-    take_name(&format!("holdfast-up-{}-{port}", file.id), TRIES_FOR_NAME)
-}
-
-fn take_name(name: &str, tries: u32) -> io::Result<Option<UnixDatagram>> {
-    let name = SocketAddr::from_abstract_name(name)?;
-    for _ in 0..tries {
+    let name = SocketAddr::from_abstract_name(format!("holdfast-up-{}-{port}", file.id))?;
+    for _ in 0..TRIES_FOR_NAME {
         match UnixDatagram::bind_addr(&name) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => thread::sleep(TICK),
             bound => return bound.map(Some),
@@ -58,6 +49,7 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyho
             original.display(),
             dir.display()
         );
+        digests::check(dir)?;
         if relation == Relation::Copy || owner.was_not_moved_to(dir)? {
             tracing::warn!("this is a copy of {}, whose keys do not open it", original.display());
             let nodes = file.nodes();
@@ -87,21 +79,12 @@ pub fn note_in_use(dir: &Path) {
     in_use_files(dir).for_each(|path| _ = File::create(path));
 }
 
-/// Gives the files of nodes that have ended a time which they never had while those ran. Nodes write in place, and the second pass
-/// of a tool such as `rsync` skips a file whose size and second are as at the first.
-/// Copies that stop together take turns, since one may be copied over the other.
-pub fn date_anew(dir: &Path, cluster: &ClusterFile) {
-    let _turn = take_name(&format!("holdfast-up-{}-stops", cluster.id), TRIES_FOR_DATING);
-    thread::sleep(Duration::from_secs(1) + TICK);
-    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-    let times = Timestamps { last_access: now, last_modification: now };
-    for files in node_directories(dir).unwrap_or_default().iter().flat_map(fs::read_dir) {
-        for file in files.flatten() {
-            let _ = utimensat(CWD, file.path(), &times, AtFlags::empty());
+/// Call once the nodes have ended. A folder that cannot have its digests stays in use, so its copies are refused.
+pub fn note_stopped(dir: &Path) {
+    match digests::write(dir) {
+        Ok(()) => in_use_files(dir).for_each(|path| _ = fs::remove_file(path)),
+        Err(error) => {
+            tracing::warn!("cannot list the nodes' files, so a copy of this folder will be refused: {error}")
         }
     }
-}
-
-pub fn note_stopped(dir: &Path) {
-    in_use_files(dir).for_each(|path| _ = fs::remove_file(path));
 }

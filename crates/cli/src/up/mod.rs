@@ -4,6 +4,7 @@
 //! itself again in a session of its own, and returns when that one says that the cluster is up.
 
 mod copied;
+mod digests;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -27,6 +28,8 @@ use crate::seal::Seal;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER: Duration = Duration::from_secs(2);
+/// Each node's directory has this file unless the cluster was stopped in order, so a copy shows whether any was in use.
+const IN_USE_FILE: &str = "in-use";
 const LOG_LINES_SHOWN: usize = 5;
 const EXAMPLES: &str = "\
 Examples:
@@ -101,13 +104,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut seal = Seal::new(&args.dir)?;
     let (handle, mut name) = (OpenFolder::open(&args.dir)?, fs::canonicalize(&args.dir)?);
     copied::note_in_use(&args.dir);
+    digests::delete(&args.dir)?;
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     nodes.outlasts_renames = true;
     let status = (0..file.nodes().len() as NodeId)
         .try_for_each(|node| nodes.start(node).with_context(|| format!("cannot start node {node}")))
         .and_then(|()| wait_healthy(&file, &mut nodes, &stop))
-        .inspect_err(|_| stop_nodes(&mut nodes, &file, &handle, &lock))?;
+        .inspect_err(|_| stop_nodes(&mut nodes, &handle, &lock))?;
     let verdict = status.verdict();
     // The first start has only now made the directories.
     copied::note_in_use(&args.dir);
@@ -130,14 +134,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         tend(&mut nodes, &mut dead, !args.no_restart);
     }
-    stop_nodes(&mut nodes, &file, &handle, &lock);
+    stop_nodes(&mut nodes, &handle, &lock);
     Ok(())
 }
 
 /// Leaves the folder fit to be copied.
-fn stop_nodes(nodes: &mut LocalNodes, file: &ClusterFile, folder: &OpenFolder, lock: &File) {
+fn stop_nodes(nodes: &mut LocalNodes, folder: &OpenFolder, lock: &File) {
     nodes.kill_all();
-    copied::date_anew(&folder.own_path(), file);
     if !folder.is_lost(lock) {
         copied::note_stopped(&folder.own_path());
     }

@@ -1,5 +1,4 @@
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -186,20 +185,42 @@ fn an_up_whose_folder_was_deleted_or_emptied_leaves_the_next_cluster_there_alone
 
 /// `rsync` skips a file whose size and second are those that it has copied, and the nodes write in place.
 #[test]
-fn a_second_pass_over_a_stopped_folder_takes_no_file_for_unchanged() {
+fn a_copy_in_which_any_file_is_not_the_originals_is_refused_by_its_name() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let (_up, _) = Background::start(folder, "up --dir . --nodes 1", "Ctrl-C");
-    count(&attach(folder), 1);
-    let look = || {
-        let files = fs::read_dir(folder.join("node0")).unwrap().flatten();
-        Vec::from_iter(files.filter_map(|it| Some((it.file_name(), it.metadata().ok()?.mtime()))))
+    let original = folder.join("original");
+    for copying in ["cp -a original earlier", "cp -a original whole"] {
+        let (_up, _) = Background::start(folder, "up --dir original --nodes 1", "Ctrl-C");
+        count(&attach(&original), 1);
+        succeeds(folder, "down --dir original");
+        crate::run::shell(folder, copying);
+    }
+    let refuses = |changing: &str, words: &str| {
+        crate::run::shell(folder, &format!("rm -rf copy; cp -a original copy; {changing}"));
+        for _ in 0..2 {
+            fails(folder, "up --dir copy --detach", words);
+        }
     };
-    let copied = look();
-    count(&attach(folder), 1);
-    succeeds(folder, "down --dir .");
-    let skipped = Vec::from_iter(look().into_iter().filter(|it| copied.contains(it)));
-    assert!(skipped.is_empty(), "{skipped:?}");
+    let _down = DownOnDrop(&folder.join("copy"));
+    let mut skipped = 0;
+    for file in fs::read_dir(original.join("node0")).unwrap() {
+        let name = format!("node0/{}", file.unwrap().file_name().display());
+        let earlier = fs::read(folder.join("earlier").join(&name));
+        if earlier.is_ok_and(|it| it != fs::read(original.join(&name)).unwrap()) {
+            refuses(&format!("cp earlier/{name} copy/{name}"), &format!("copy/{name} differs"));
+            skipped += 1;
+        }
+        refuses(&format!("rm copy/{name}"), &format!("copy/{name} is missing"));
+    }
+    assert!(skipped > 0);
+    refuses("truncate -s 9 copy/up.digests-*", "is damaged");
+    refuses("touch copy/node0/left-over", "copy/node0/left-over is not in the original");
+
+    crate::run::shell(folder, "rm copy/up.digests-*; touch original/node0/left-over");
+    for name in ["whole", "copy", "original"] {
+        let (_up, _) = Background::start(folder, &format!("up --dir {name}"), "Ctrl-C");
+        assert_eq!(count(&attach(&folder.join(name)), 0), 2);
+    }
 }
 
 /// As on an overlay that was mounted again, under its old number.
