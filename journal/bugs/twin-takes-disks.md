@@ -1,11 +1,7 @@
 ---
-status: open
-kind: crashes
-summary: A copy of a run's folder takes its original's `--disks` and keys, if both folders were made in the same instant, as by `mkdir a b`, and it is put at the original's path. The original is refused while the copy runs.
-workaround: Let `cp` make the copy's folder.
-tests: [`twin-takes-disks`](../../testing/cases/cases/twin-takes-disks.py)
+status: fixed
 ---
-# twin-takes-disks: a copy that was born with its original passes for it (open)
+# twin-takes-disks: a copy that was born with its original passed for it
 
 **Found by** a model reading the fix of [remount-looks-copied](remount-looks-copied.md), which made it.
 
@@ -13,6 +9,7 @@ tests: [`twin-takes-disks`](../../testing/cases/cases/twin-takes-disks.py)
 
 **Cause.** The same path and time of birth count as the same folder, since an overlay changes the inode.
 
-**Why it is open.** The bug that the fix ended takes only a container's restart, so the fix stays. No other was tried. Looking for the old inode beside the copy would find most such originals.
+**Fix.** A folder with another inode is the same one only if its seal is intact too, which no copy's is. Otherwise it is treated as any copy: a saved one founds a cluster of its own, and an unsaved one is refused.
+See [commands-act-on-facts](../decisions/commands-act-on-facts.md#which-folder-is-the-original).
 
-**Test.** The case `twin-takes-disks`. It is expected to fail.
+**Tests.** The case `twin-takes-disks`, and `a_copy_that_was_born_with_its_original_leaves_its_disks_alone`.

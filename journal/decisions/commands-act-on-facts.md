@@ -24,3 +24,11 @@ That took 188 lines, and still [missed a poll](../bugs/polled-typing-is-missed.m
 That spares the original a second reading, and leaves damage there to the nodes' own repair. A copy that was changed on purpose starts once its list is deleted.
 
 **Cost.** Each stop reads the nodes' files, where it slept for a second, and so does a copy's first start. A second pass of `rsync` without `--checksum` may now be refused, where the new times had made it whole.
+
+## Which folder is the original
+**The guess.** The same path and time of birth meant the same folder, since an overlay changes the inode. But [two folders can be born together](../bugs/twin-takes-disks.md). And an unsaved copy whose original was out of sight was taken to have been moved, so the first to run got the `--disks`.
+
+**The fact.** The seal is a file, and keeps its identity on an overlay. A run with `--disks` now writes one too. With a new inode and no intact seal, the identity is in doubt, and an unsaved folder in doubt is always refused until the user gives `--accept-loss`.
+Looking for the old inode beside the copy was the other option. It misses an original that was moved further away.
+
+**Cost.** An unsaved folder with `--disks` that was moved to another file system needs that option once.

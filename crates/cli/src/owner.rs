@@ -8,6 +8,8 @@ use std::{fs, io};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
+use crate::seal;
+
 /// The folder that last ran a cluster's nodes.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Owner {
@@ -54,8 +56,10 @@ impl Owner {
     }
 
     fn may_be(&self, found: &Owner) -> bool {
-        // An overlay may number its folders afresh at each mount. Folders that are made together may share a time of birth.
-        let is_remounted = self.was_born_with(found) && self.path == found.path;
+        // An overlay may number its folders afresh at each mount. Folders that are made together may share a time of birth,
+        // so only the seal tells that from a copy.
+        let is_remounted =
+            self.was_born_with(found) && self.path == found.path && seal::is_intact(&found.path);
         is_remounted
             || self.inode.zip(found.inode).is_none_or(|(then, now)| then == now)
                 && self.born.zip(found.born).is_none_or(|(then, now)| then == now)

@@ -25,9 +25,18 @@ pub fn identity_of(file: &File) -> io::Result<Identity> {
 
 /// One that is missing or cut short says nothing: earlier releases made none, and it is never flushed.
 pub fn is_broken(dir: &Path) -> bool {
-    let Ok(file) = File::open(dir.join(NAME)) else { return false };
-    let stated = serde_json::from_reader::<_, Identity>(&file).ok();
-    stated.zip(identity_of(&file).ok()).is_some_and(|(stated, found)| stated != found)
+    is_original(dir) == Some(false)
+}
+
+/// Whether `dir` has the very file that was made there. After `cp -al` two folders have that, so neither counts.
+pub fn is_intact(dir: &Path) -> bool {
+    is_original(dir) == Some(true) && fs::metadata(dir.join(NAME)).is_ok_and(|it| it.nlink() == 1)
+}
+
+fn is_original(dir: &Path) -> Option<bool> {
+    let file = File::open(dir.join(NAME)).ok()?;
+    let stated = serde_json::from_reader::<_, Identity>(&file).ok()?;
+    Some(stated == identity_of(&file).ok()?)
 }
 
 /// Drop it after the nodes have stopped.

@@ -2,9 +2,6 @@
 The copy must found a cluster of its own. In the control the folders are made apart."""
 from lab import *
 
-KNOWN = ("twin-takes-disks", "the copy went on")
-RACE = True
-
 
 def are_twins() -> bool:
     born = shell(f"rm -rf state twin; {'mkdir state twin' if FAULT else 'mkdir state; sleep 0.1; mkdir twin'}; stat -c %w state twin")

@@ -159,9 +159,8 @@ impl<'a> Cluster<'a> {
 
     /// Shuts out the last run's copies, which may live on on a machine that was cut off, and then lets programs in.
     pub fn open(&mut self) -> anyhow::Result<()> {
-        if self.location.disks.is_none() {
-            self.seal = Some(Seal::new(&self.dir)?);
-        }
+        // It needs renewing only if the data is in that folder.
+        self.seal = Some(Seal::new(&self.dir)?).filter(|_| self.location.disks.is_none());
         let _ = fs::remove_file(self.folder().join(FLOORS_FILE));
         self.await_root()?;
         let earlier = keys::copies_files(&self.folder())?;

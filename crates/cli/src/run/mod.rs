@@ -88,7 +88,7 @@ pub struct Args {
     // Off by default. It ends a refusal, so it has no figure. It is off because commits are lost if a remaining disk is an old
     // copy. Give it once the missing machine is gone for good. See journal/decisions/jobs.md.
     /// If the last run made no backup and some of its disks are missing, go on from the others, as `holdfast give-up`
-    /// does. With --from, take a salvaged backup
+    /// does. Also go on in a folder that was copied or moved before it was saved. With --from, take a salvaged backup
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]

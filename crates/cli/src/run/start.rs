@@ -111,6 +111,13 @@ fn take_over(args: &Args, last: &Record, relation: Relation, file: &mut ClusterF
             "this folder was copied from {owner} before that had saved its space, and the nodes' disks are that one's. Let a \
              run there end, and copy it again"
         );
+        ensure!(
+            relation == Relation::Same || args.accept_loss,
+            "this folder was copied from {owner}, or moved from another file system, before its space was saved. Only one folder \
+             can go on from the nodes' disks.\n  If the original still exists, let a run there end, and copy it again.\n  \
+             Otherwise add --accept-loss, which loses nothing if all the last run's machines are here.{}",
+            other_choices(last)
+        );
         return Ok(());
     }
     ensure!(

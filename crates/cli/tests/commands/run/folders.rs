@@ -121,3 +121,23 @@ fn a_running_copy_can_attach_after_a_rename() {
     let script = format!("mv state renamed; '{}' roots", holdfast_testbed::binary().display());
     assert!(run(folder.path(), "", &script).status().unwrap().success());
 }
+
+/// The record is given the copy's time of birth, as if `mkdir` had made both folders at once.
+#[test]
+fn a_copy_that_was_born_with_its_original_leaves_its_disks_alone() {
+    for copying in ["cp -a", "cp -al"] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        count_and_kill(folder, 1);
+        shell(folder, &format!("mv state aside; {copying} aside state"));
+        let path = folder.join("state/run.json");
+        let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        record["cluster"]["born"] =
+            serde_json::json!(fs::metadata(folder.join("state")).unwrap().created().ok());
+        fs::remove_file(&path).unwrap();
+        fs::write(path, record.to_string()).unwrap();
+        assert_refused(folder, "--disks disks", "Only one folder can go on");
+        shell(folder, "rm -r state; mv aside state");
+        assert_eq!(count_in_run(folder, "--disks disks", 0), 1);
+    }
+}

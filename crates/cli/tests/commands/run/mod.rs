@@ -115,7 +115,8 @@ fn a_copy_of_the_folder_leaves_the_originals_disks_alone() {
     shell(folder, "rm -r copy/state; cp -a state copy");
     assert_refused(&copy, &same_disks, "was copied from");
     shell(folder, "rm -r state");
-    assert_eq!(count_in_run(&copy, &same_disks, 0), 11, "it was only moved");
+    assert_refused(&copy, &same_disks, "Only one folder can go on");
+    assert_eq!(count_in_run(&copy, &format!("{same_disks} --accept-loss"), 0), 11, "it was only moved");
 }
 
 #[test]
@@ -136,9 +137,10 @@ fn a_copy_of_the_folder_leaves_the_disks_of_a_moved_original_alone() {
     let (copy, moved) = (folder.join("copy"), folder.join("moved"));
     count_and_kill(folder, 1);
     shell(folder, "mkdir copy moved; cp -a state copy; mv state moved");
+    assert_refused(&copy, "", "Only one folder can go on");
     count_and_kill(&moved, 10);
     for _ in 0..2 {
-        assert_refused(&copy, "--disks others", "another copy of --dir");
+        assert_refused(&copy, "--disks others --accept-loss", "another copy of --dir");
     }
     assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 1, "the original's disks are gone");
     assert_eq!(count_in_run(&moved, "", 0), 11);
