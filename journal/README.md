@@ -155,6 +155,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [stalled-logs](decisions/stalled-logs.md): no process waits for standard error
 - [containers-and-options](decisions/containers-and-options.md): cgroups, the first process, and values that were half understood
 - [new-addresses](decisions/new-addresses.md): why no command moves a majority to new addresses, and a salvage that does
+- [commands-act-on-facts](decisions/commands-act-on-facts.md): `force`, `run`, `up` and a first start get the fact or refuse, where they guessed from timing
 - [jobs](decisions/jobs.md): one command for a job, what Slurm does when a machine dies, and knowing where the newest state is
 - [output-links](decisions/output-links.md): writing through links, and where the systemd unit keeps the data
 

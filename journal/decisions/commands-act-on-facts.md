@@ -32,3 +32,19 @@ That spares the original a second reading, and leaves damage there to the nodes'
 Looking for the old inode beside the copy was the other option. It misses an original that was moved further away.
 
 **Cost.** An unsaved folder with `--disks` that was moved to another file system needs that option once.
+
+## Founding
+**The guess.** Machines with no directory and no marker were new. But containers that lose their folders look the same, and [served an empty space](../bugs/refound-from-first-file.md).
+
+**The fact** is the operator's word, `--first-start`. The same line must start a node the first time and after a crash, so it is asked for only once the clock is a day away from the time of `init`. That first day remains a limit.
+The day counts in both directions, so a clock that is hours off does no harm, and one that shows 1970 founds nothing. `run` knows when it founds a cluster, and gives the flag.
+
+| where the time could go | why not |
+|---|---|
+| A new field of the file | 0.3.0 refuses unknown fields, so its programs and nodes could not use the file. |
+| A comment | A tool that parses the file and writes it again drops it, and so does `grant` of 0.3.0. |
+| The file's own time | Each copy, and each mount of a container's secret, renews it. |
+| **Four of the id's eight random bytes** | Chosen. Every release and tool keeps the id, and it is sealed against edits. Two clusters with one layout that are made in one second share an id once in 2^32. |
+
+An older id reads as a random time, so an older file needs the flag. That protects the clusters that exist, at the price of one flag for a file that was made before the upgrade and never started.
+On any given day, one older file in 25,000 looks new, and behaves as it did under 0.3.0.

@@ -56,7 +56,7 @@ impl Status {
             format!(
                 "{word}: no node that answers has any data. Start the nodes with their own directories, whose volumes may not \
                  have mounted. A cluster file founds one cluster, once, so a new cluster takes a new `holdfast init`. If this \
-                 is the first start, the nodes cannot write their markers: see their logs."
+                 is the first start, the nodes may need --first-start: their logs say why."
             )
         } else if self.root.state == GroupState::Lost {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()

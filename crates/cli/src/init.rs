@@ -124,7 +124,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          It holds the cluster's secret, which allows everything. Give each machine and program a file of its own:\n  \
          holdfast grant node --cluster {out} --machine HOST --out HOST.toml\n  \
          holdfast grant program --cluster {out} --out program.toml\n\
-         Then start each machine's nodes there with\n  \
+         Then, within a day, start each machine's nodes there with\n  \
          holdfast node --cluster HOST.toml --dir DIR\n{advice}"
     ))
 }

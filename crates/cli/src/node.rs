@@ -33,9 +33,9 @@ const MIN_DATA_BYTES: u64 = 1 << 20;
 /// The same line starts it the first time and after a crash, whether its directory is intact, out of date,
 /// damaged or empty. It catches up from its peers before it votes or answers.
 ///
-/// A cluster file founds one cluster, once. From then on the node keeps a marker beside the file, and a second in
-/// $XDG_STATE_HOME/holdfast (~/.local/state/holdfast). If every directory is empty, as when no volume has mounted, the
-/// nodes wait for their data. A new cluster takes `holdfast init`.
+/// A cluster file founds one cluster, once, within a day of `holdfast init`. From then on the node keeps a marker beside the
+/// file, and a second in $XDG_STATE_HOME/holdfast (~/.local/state/holdfast). If every directory is empty, as when no volume
+/// has mounted, the nodes wait for their data. A new cluster takes `holdfast init`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast/node0
@@ -53,10 +53,10 @@ pub struct Args {
     /// Where to keep the marker: a folder that lasts, and is not on DIR's volume [default: the cluster file's]
     #[arg(long, value_name = "FOLDER")]
     marker_dir: Option<PathBuf>,
-    // Off by default. It lets a cluster be founded where no marker can be written; there is no gain to measure. It is off
-    // because, left in a start line, it lets volumes that did not mount found a second, empty cluster. Give it once, and
-    // only if --marker-dir has no folder to name. See journal/bugs/all-empty.md.
-    /// Found the cluster although the marker cannot be written. Give it at the first start after `init`, and never again
+    // Off by default. It lets a cluster be founded late, or where no marker can be written; there is no gain to measure. It is
+    // off because, left in a start line, it lets machines that have lost their directories and markers found a second, empty
+    // cluster. Give it once. See journal/bugs/all-empty.md and journal/bugs/refound-from-first-file.md.
+    /// Found the cluster although `init` was over a day ago, or the marker cannot be written. Give it only at the first start
     #[arg(long)]
     first_start: bool,
     // Off by default, since it is for a salvage alone, where it keeps the real directory unchanged. There is no gain to

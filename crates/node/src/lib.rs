@@ -50,7 +50,8 @@ pub struct Options {
     pub dir: PathBuf,
     /// Where it keeps the marker which says that the cluster was founded. `None`: beside the cluster file.
     pub marker_dir: Option<PathBuf>,
-    /// The operator's word that this is the cluster's first start, which is needed only if the marker cannot be written.
+    /// The operator's word that this is the cluster's first start, which is needed if the marker cannot be written, or
+    /// `holdfast init` was over a day ago.
     pub is_first_start: bool,
     /// For a salvage, and only then: the folder for the copy of `dir` that the node runs on.
     pub copy_to: Option<PathBuf>,

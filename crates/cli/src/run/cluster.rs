@@ -40,6 +40,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 const ROTATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const MOST_MISSED_LOOKS: u32 = 4;
 const LOG_LINES_SHOWN: usize = 5;
+/// In a new cluster's folder, until just before the record names it.
+pub const UNFINISHED_FILE: &str = "unfinished.json";
 const FLOORS_FILE: &str = "floors.json";
 /// Each link begins with the list of these, which only grows. So the next run founds a new cluster.
 const MOST_REVOKED_KEYS: usize = 4_096;
@@ -144,6 +146,8 @@ impl<'a> Cluster<'a> {
         command.arg("node").arg("--cluster").arg(folder.join(keys::NODES_FILE)).arg("--dir").arg(data);
         command.arg("--keep-running").arg("--floors").arg(folder.join(FLOORS_FILE));
         command.args(self.site.job.as_ref().map(|_| "--ignore-term"));
+        // The machines' clocks may be days apart.
+        command.args(self.folder().join(UNFINISHED_FILE).exists().then_some("--first-start"));
         // The markers are in the cluster's folder, and none is to outlast that in the user's home.
         command.env("XDG_STATE_HOME", "/dev/null");
         self.site.spawn(command.stdout(log.try_clone()?).stderr(log))

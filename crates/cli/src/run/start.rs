@@ -16,7 +16,7 @@ use holdfast_wire::Layout;
 use holdfast_wire::layout::NodeInfo;
 
 use super::Args;
-use super::cluster::{Cluster, Start, running_already};
+use super::cluster::{Cluster, Start, UNFINISHED_FILE, running_already};
 use super::disks::Marks;
 use super::record::{self, CLUSTER_PREFIX, Location, Record};
 use super::site::{self, HERE, Site};
@@ -28,8 +28,6 @@ const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node is silent while it reads its disk.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(1_800);
 const DELETE_TIMEOUT: Duration = Duration::from_secs(20);
-/// In a new cluster's folder, until just before the record names it.
-const UNFINISHED_FILE: &str = "unfinished.json";
 const DEFAULT_SPACE_BYTES: u64 = 8 << 30;
 /// Below the ports that the kernel hands out. Jobs that share a machine have near numbers, and so get different blocks.
 const PORTS: std::ops::Range<usize> = 10_000..30_000;

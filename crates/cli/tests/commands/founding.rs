@@ -1,9 +1,11 @@
 //! A cluster file founds one cluster, once, and a node runs only where its data and its address are.
 
 use std::fs;
+use std::time::SystemTime;
 
 use holdfast_admin::local::free_addresses;
 use holdfast_testbed::{Cluster, GroupState, Status};
+use holdfast_transport::ClusterFile;
 use holdfast_wire::NodeId;
 
 use crate::*;
@@ -174,6 +176,57 @@ fn a_founding_that_could_not_be_recorded_takes_the_operators_word() {
     cluster.start_all();
     cluster.wait_healthy();
     assert_eq!(count(&attach(cluster.folder()), 0), 7);
+}
+
+/// Three nodes that have yet to start, whose file was made when the clock was so many hours behind.
+fn created_hours_ago(hours: i64) -> Cluster {
+    let mut cluster = Cluster::create(3, 1, |_| {});
+    let (now, span) = (SystemTime::now(), Duration::from_secs(hours.unsigned_abs() * 3600));
+    let file =
+        ClusterFile::create_at(cluster.layout().clone(), if hours > 0 { now - span } else { now + span });
+    file.unwrap().save(cluster.cluster_file()).unwrap();
+    cluster.reload();
+    cluster
+}
+
+#[test]
+fn a_first_start_within_a_day_of_init_needs_no_flag() {
+    for hours in [23, -23] {
+        let mut cluster = created_hours_ago(hours);
+        cluster.start_all();
+        cluster.wait_healthy();
+    }
+}
+
+#[test]
+fn after_a_day_machines_that_have_nothing_but_the_file_found_no_second_cluster() {
+    // The second is a machine whose clock is far behind.
+    for hours in [25, -25] {
+        let mut cluster = created_hours_ago(hours);
+        cluster.start_all();
+        assert_none_is_founded(&mut cluster);
+        assert_contains(&cluster.log(0), "--first-start");
+
+        cluster.kill_all();
+        cluster.set_node_args(&["--first-start"]);
+        cluster.start_all();
+        cluster.wait_healthy();
+        count(&attach(cluster.folder()), 7);
+
+        cluster.set_node_args(&[]);
+        for node in 0..3 {
+            cluster.wipe(node);
+            cluster.delete_marker(node);
+            cluster.start_node(node);
+            cluster.wait_healthy();
+        }
+        assert_eq!(count(&attach(cluster.folder()), 0), 7);
+
+        (0..3).for_each(|node| cluster.wipe(node));
+        (0..3).for_each(|node| cluster.delete_marker(node));
+        cluster.start_all();
+        assert_none_is_founded(&mut cluster);
+    }
 }
 
 /// Under the unit, nothing that the node writes beside its cluster file lasts.

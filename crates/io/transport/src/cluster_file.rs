@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use std::net::Ipv6Addr;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 use std::{fmt, process};
 
 use holdfast_wire::layout::NodeInfo;
@@ -29,8 +30,9 @@ const MAX_REPLICAS: u32 = 9;
 /// Shorter than this, the beats and reports that each timeout listens for could not arrive in time.
 const MIN_TIMEOUT_MS: u64 = 100;
 
-/// Eight bytes that `holdfast init` draws at random, and eight that tie them to the layout. Not secret.
+/// Four bytes that `holdfast init` draws at random, four with its time, and eight that tie those to the layout. Not secret.
 ///
+/// The time is here because release 0.3 refuses a file with a field that it does not know. Up to that release those bytes were random.
 /// Disks and connections are checked against the id, so they cannot be used with any other layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
@@ -38,18 +40,23 @@ pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 impl ClusterId {
     /// Covers all but the timings. Directories remember the addresses, so copies of them under a file with others would dial the
     /// real cluster, and take its nodes' places.
-    fn seal(random: [u8; 8], layout: &Layout) -> ClusterId {
+    fn seal(unique: [u8; 8], layout: &Layout) -> ClusterId {
         let Layout { nodes, homes, replicas, space_bytes, cells, timing: _ } = layout;
         let shape = (nodes, homes, replicas, space_bytes, cells, layout.place_root(), layout.place_homes());
-        let mut bytes = random.to_vec();
+        let mut bytes = unique.to_vec();
         message::encode(&shape, &mut bytes);
         let seal = xxh3_64(&bytes).to_le_bytes();
-        ClusterId(std::array::from_fn(|at| if at < 8 { random[at] } else { seal[at - 8] }))
+        ClusterId(std::array::from_fn(|at| if at < 8 { unique[at] } else { seal[at - 8] }))
     }
 
     fn fits(self, layout: &Layout) -> bool {
         ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout) == self
     }
+}
+
+/// Since 1970, as a number that wraps around.
+fn seconds_of(time: SystemTime) -> u32 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() as u32
 }
 
 impl fmt::Display for ClusterId {
@@ -149,8 +156,14 @@ impl ClusterFile {
 
     /// A new cluster, with an id and a secret of its own.
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
+        ClusterFile::create_at(layout, SystemTime::now())
+    }
+
+    /// The same, as if the clock showed `time`.
+    pub fn create_at(layout: Layout, time: SystemTime) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
-        let id = ClusterId::seal(rand::random(), &layout);
+        let unique = u64::from(rand::random::<u32>()) << 32 | u64::from(seconds_of(time));
+        let id = ClusterId::seal(unique.to_be_bytes(), &layout);
         Ok(ClusterFile {
             version: PLAIN_VERSION,
             id,
@@ -168,6 +181,14 @@ impl ClusterFile {
             grant: None,
             path: None,
         })
+    }
+
+    /// How far this machine's clock is from the time at which the cluster was created, in either direction. For a cluster that release 0.3 or
+    /// an earlier one created, it is a random time of up to 68 years.
+    pub fn time_from_creation(&self) -> Duration {
+        let created = u32::from_be_bytes(std::array::from_fn(|at| self.id.0[4 + at]));
+        let seconds = seconds_of(SystemTime::now()).wrapping_sub(created).cast_signed();
+        Duration::from_secs(seconds.unsigned_abs().into())
     }
 
     /// The name of the file that a node keeps outside its directory, once the cluster has been founded.

@@ -230,7 +230,7 @@ fn markers_keep_empty_directories_from_founding() {
     assert_right_or_refused(all_are_emptied(Marker::Kept));
 }
 
-/// The other run of this pair is any cluster's first start.
+/// Within a day of `init`. The other run of this pair is any cluster's first start.
 #[test]
 fn machines_that_have_nothing_but_the_first_file_found_no_second_cluster() {
     known_issue("refound-from-first-file", STALE, || assert_right_or_refused(all_are_emptied(Marker::Old)));
