@@ -43,6 +43,8 @@ pub struct Copies<'a> {
 
 struct Copy {
     machine: String,
+    /// Its number among the machine's copies, which decides its GPUs.
+    slot: usize,
     restarts: u32,
     /// The name of its last start's key file.
     key: String,
@@ -77,10 +79,21 @@ impl<'a> Copies<'a> {
         which::which(name).ok().with_context(|| format!("there is no program {} to run", name.display()))?;
         let machines = site.machines();
         let count = count.map(|it| it.get().into()).or_else(|| site.job.as_ref()?.tasks());
-        let placed = machines.iter().cycle().take(count.unwrap_or(machines.len()));
-        let copies = placed
-            .map(|it| Copy { machine: it.clone(), restarts: 0, key: String::new(), state: State::Due })
-            .collect();
+        let count = count.unwrap_or(machines.len());
+        let mut places = Vec::from_iter(machines.into_iter().map(|machine| (machine, 0)));
+        let mut copies = Vec::new();
+        for _ in 0..count {
+            let emptiest = places.iter_mut().min_by_key(|(machine, slot)| site.load(machine, *slot));
+            let (machine, slot) = emptiest.expect("a site has a machine");
+            copies.push(Copy {
+                machine: machine.clone(),
+                slot: *slot,
+                restarts: 0,
+                key: String::new(),
+                state: State::Due,
+            });
+            *slot += 1;
+        }
         let now = Instant::now();
         Ok(Copies {
             site,
@@ -150,14 +163,21 @@ impl<'a> Copies<'a> {
         let count = self.copies.len();
         let copy = &mut self.copies[rank];
         copy.key = cluster.admit(rank, copy.restarts)?;
-        let launch =
-            Launch::start(self.site, &copy.machine, self.program, &cluster.folder(), &copy.key, |command| {
+        let launch = Launch::start(
+            self.site,
+            &copy.machine,
+            copy.slot,
+            self.program,
+            &cluster.folder(),
+            &copy.key,
+            |command| {
                 command.env("HOLDFAST_RANK", rank.to_string()).env("HOLDFAST_COPIES", count.to_string());
                 if rank == 0 {
                     self.input.give_to(command)?;
                 }
                 Ok(())
-            });
+            },
+        );
         copy.state = State::Running(launch?);
         Ok(())
     }
@@ -222,12 +242,20 @@ impl<'a> Copies<'a> {
         let (restarts, most) = (copy.restarts + 1, self.most_restarts);
         tracing::warn!("copy {rank} on {machine} {what}; restart {restarts} of {most}, on {next}");
         self.replaced.push(copy.key.clone());
-        *copy = Copy { machine: next, restarts, key: String::new(), state: State::Due };
+        let slot = if next == machine { copy.slot } else { self.free_slot(&next) };
+        self.copies[rank] = Copy { machine: next, slot, restarts, key: String::new(), state: State::Due };
+    }
+
+    fn free_slot(&self, machine: &str) -> usize {
+        let there = self.copies.iter().filter(|it| it.machine == machine && !matches!(it.state, State::Done));
+        let taken = BTreeSet::from_iter(there.map(|it| it.slot));
+        (0..taken.len()).find(|slot| !taken.contains(slot)).unwrap_or(taken.len())
     }
 
     fn emptiest_machine(&self, silent: &BTreeSet<String>) -> Option<String> {
         let alive = || self.copies.iter().filter(|it| matches!(it.state, State::Due | State::Running(_)));
-        let load = |machine: &String| alive().filter(|it| it.machine == *machine).count();
+        let load =
+            |machine: &String| self.site.load(machine, alive().filter(|it| it.machine == *machine).count());
         self.site.machines().into_iter().min_by_key(|it| (silent.contains(it), load(it)))
     }
 

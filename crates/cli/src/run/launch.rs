@@ -59,6 +59,7 @@ impl Launch {
     pub fn start(
         site: &Site,
         machine: &str,
+        slot: usize,
         program: &[OsString],
         folder: &Path,
         key: &str,
@@ -72,7 +73,9 @@ impl Launch {
             let written = File::create(&path).and_then(|file| report.write(&file));
             written.with_context(|| format!("cannot write {}", path.display()))?;
             command = site.command(machine, &kind(key), own_path()?);
-            command.arg("witness").arg(path).arg("--").args(program);
+            command.arg("witness").arg(path);
+            command.args(super::gpus::share_of(slot)?.iter().map(|gpu| format!("--gpu={gpu}")));
+            command.arg("--").args(program);
         } else {
             command = site.command(machine, &kind(key), &program[0]);
             command.args(&program[1..]);

@@ -6,6 +6,7 @@ mod closing;
 mod cluster;
 mod copies;
 mod disks;
+mod gpus;
 mod input;
 mod keys;
 mod launch;

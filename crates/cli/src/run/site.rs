@@ -49,6 +49,11 @@ impl Site {
         self.allocation.borrow().machines.iter().any(|it| it == machine)
     }
 
+    /// How full the machine is with so many copies, in thousandths of a copy for each GPU. The emptiest gets the next.
+    pub fn load(&self, machine: &str, copies: usize) -> usize {
+        copies * 1000 / self.job.as_ref().map_or(1, |job| job.weight_of(machine))
+    }
+
     pub fn term(&self) -> Option<Range<SystemTime>> {
         self.allocation.borrow().term.clone()
     }

@@ -1,5 +1,6 @@
 //! What is asked of Slurm, all through its own commands.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::ops::Range;
 use std::process::{Command, Stdio};
@@ -7,8 +8,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 
+use super::gpus;
+
 /// The job's own settings, which `srun` would apply to a step of one task.
-const JOB_SETTINGS: [&str; 7] = [
+const JOB_SETTINGS: [&str; 10] = [
+    gpus::BIND,
+    "SLURM_TRES_BIND",
+    "SLURM_CPUS_PER_GPU",
     "SLURM_CPU_BIND",
     "SLURM_NTASKS_PER_NODE",
     "SLURM_NTASKS_PER_SOCKET",
@@ -21,6 +27,8 @@ const JOB_SETTINGS: [&str; 7] = [
 /// The job that this process is in.
 pub struct Job {
     pub id: u32,
+    /// How many each machine has, unless the job has asked for the same on each, or for none.
+    gpus: BTreeMap<String, usize>,
 }
 
 /// What a job has just now.
@@ -34,7 +42,14 @@ pub struct Allocation {
 impl Job {
     pub fn around_us() -> anyhow::Result<Option<Job>> {
         let Ok(id) = env::var("SLURM_JOB_ID") else { return Ok(None) };
-        Ok(Some(Job { id: id.parse().context("SLURM_JOB_ID is not a job's number")? }))
+        let id = id.parse().context("SLURM_JOB_ID is not a job's number")?;
+        let has_request = gpus::REQUESTS.iter().any(|name| env::var_os(name).is_some());
+        Ok(Some(Job { id, gpus: if has_request { count_gpus(id)? } else { BTreeMap::new() } }))
+    }
+
+    /// The machine's part of the copies, against that of the others.
+    pub fn weight_of(&self, machine: &str) -> usize {
+        self.gpus.get(machine).copied().unwrap_or(1)
     }
 
     pub fn allocation(&self) -> anyhow::Result<Allocation> {
@@ -46,16 +61,13 @@ impl Job {
             bail!("Slurm does not know job {}", self.id);
         };
         let time = |text: &str| Some(SystemTime::UNIX_EPOCH + Duration::from_secs(text.parse().ok()?));
-        let names = match state {
+        let machines = match state {
             "RUNNING" | "CONFIGURING" | "RESIZING" | "SIGNALING" | "SUSPENDED" | "STOPPED" => {
-                output(Command::new("scontrol").args(["show", "hostnames", hosts]))?
+                machines_in(hosts)?
             }
-            _ => String::new(),
+            _ => Vec::new(),
         };
-        Ok(Allocation {
-            machines: names.lines().map(String::from).collect(),
-            term: time(start).zip(time(end)).map(|(start, end)| start..end),
-        })
+        Ok(Allocation { machines, term: time(start).zip(time(end)).map(|(start, end)| start..end) })
     }
 
     /// Runs what is added to it as a step of its own, so that its end or its machine's ends nothing else. It shares all that the
@@ -63,8 +75,9 @@ impl Job {
     pub fn step(&self, machine: &str, name: &str) -> Command {
         let mut command = Command::new("srun");
         command.args(["--nodes=1", "--ntasks=1", "--overlap", "--whole", "--mpi=none"]);
+        command.args(self.gpus.get(machine).map(|count| format!("--gpus={count}")));
         command.args(["--export=ALL", "--quiet", "--job-name", name, "--nodelist", machine, "--"]);
-        for setting in JOB_SETTINGS {
+        for setting in JOB_SETTINGS.into_iter().chain(gpus::REQUESTS) {
             command.env_remove(setting);
         }
         command.env("HOLDFAST_MACHINE", machine);
@@ -103,6 +116,27 @@ impl Job {
     pub fn tasks(&self) -> Option<usize> {
         env::var("SLURM_NTASKS").ok()?.parse().ok()
     }
+}
+
+fn machines_in(hosts: &str) -> anyhow::Result<Vec<String>> {
+    let names = output(Command::new("scontrol").args(["show", "hostnames", hosts]))?;
+    Ok(names.lines().map(String::from).collect())
+}
+
+fn count_gpus(job: u32) -> anyhow::Result<BTreeMap<String, usize>> {
+    let details = output(Command::new("scontrol").args(["--details", "show", "job", &job.to_string()]))?;
+    // An array's last job is shown with its siblings.
+    let ours =
+        details.split("\nJobId=").find(|it| it.trim_start_matches("JobId=").starts_with(&format!("{job} ")));
+    let mut hosts_by_count = BTreeMap::<_, Vec<_>>::new();
+    for (hosts, count) in ours.unwrap_or_default().lines().filter_map(gpus::parse_allocation) {
+        hosts_by_count.entry(count).or_default().push(hosts);
+    }
+    let mut counts = BTreeMap::new();
+    for (count, hosts) in hosts_by_count {
+        counts.extend(machines_in(&hosts.join(","))?.into_iter().map(|machine| (machine, count)));
+    }
+    Ok(counts)
 }
 
 fn output(command: &mut Command) -> anyhow::Result<String> {

@@ -34,6 +34,9 @@ const STOPS: [i32; 3] = [SIGTERM, SIGINT, SIGHUP];
 #[derive(clap::Args)]
 pub struct Args {
     report: PathBuf,
+    /// The copy's share of the step's GPUs [default: all]
+    #[arg(long)]
+    gpu: Vec<usize>,
     #[arg(last = true, required = true)]
     program: Vec<OsString>,
 }
@@ -83,6 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tie_to_starter(command.args(&args.program[1..]));
     command.stdin(Stdio::inherit()).process_group(rustix::process::getpgrp().as_raw_pid());
     let _keys_folder = super::keys::keep_in_reach(&args.report.with_extension("toml"), &mut command);
+    super::gpus::show_only(&args.gpu, &mut command);
     let spawned = command.spawn();
     let mut child =
         spawned.inspect_err(|error| tracing::error!("cannot run {}: {error}", args.program[0].display()));
