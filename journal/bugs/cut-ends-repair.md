@@ -25,4 +25,6 @@ A third model then found that these fixes had made `force` wait for ever: beside
 
 **Cost.** That refusal, also beside an empty node, or on a link that keeps falling silent for half a second. Where damage remains, `force` waits for one more vain fetch.
 
-**Test.** The case `cut-ends-repair`, with a cut and with a pause, each of which fails without its fix; `a_fetch_that_begins_anew_counts_once`; and `of_equal_logs_the_least_damaged_is_forced_on`. The case also demands that nothing is given up once the link is mended. The reader's scripts for the short cut, for no fault and for `--moved` now hold too, but were not kept.
+**Test.** The case `cut-ends-repair`, with a cut and with a pause, each of which fails without its fix; and `of_equal_logs_the_least_damaged_is_forced_on`. The case also demands that nothing is given up once the link is mended. The reader's scripts for the short cut, for no fault and for `--moved` now hold too, but were not kept.
+
+**Since replaced.** The fix of [second-cut-ends-repair](second-cut-ends-repair.md) deleted these rules about cuts and progress. The cases remain.

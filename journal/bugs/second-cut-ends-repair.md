@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: `force` can zero damaged pages that another disk has, if that disk's log is shorter and its link is cut twice while it lends them. The cluster's own directories are unchanged.
-workaround: Begin a new salvage, and wait until `status` shows no damage.
-tests: [`second-cut-ends-repair`](../../testing/cases/cases/second-cut-ends-repair.py)
+status: fixed
 ---
-# second-cut-ends-repair: two short cuts end a salvage's repair (open)
+# second-cut-ends-repair: two short cuts ended a salvage's repair
 
 **Found by** a model reading the fixes of [cut-ends-repair](cut-ends-repair.md). It showed before them too.
 
@@ -13,6 +9,8 @@ tests: [`second-cut-ends-repair`](../../testing/cases/cases/second-cut-ends-repa
 
 **Cause.** By reading, only a link's first cut lets a fetch that begins anew count as progress.
 
-**Tried.** Letting every cut do so made `force` wait for ever beside a dead node. Not yet tried: let such progress put off the end of the wait, but not the refusal.
+**Tried.** Letting every cut do so made `force` wait for ever beside a dead node.
 
-**Test.** The case `second-cut-ends-repair`. It is expected to fail.
+**Fix.** `force` no longer infers the end of a repair from a lack of progress. It asks each damaged replica whether every node that holds some of the group has answered that it cannot supply the rest. See [commands-act-on-facts](../decisions/commands-act-on-facts.md#force).
+
+**Tests.** The case `second-cut-ends-repair`, and `a_pass_during_which_a_peer_was_silent_proves_nothing`.

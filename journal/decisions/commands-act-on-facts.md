@@ -3,6 +3,21 @@
 **The problem.** Several commands inferred a fact from when something happened: that a repair had ended, that a copy had read its terminal, that two files were equal, that a folder was the original.
 Each fix of such a guess made the next bug. Five cases were expected failures at `3d4daf35`. Each command now gets the fact, or refuses.
 
+## `force`
+**The guess.** A repair had ended once it had got no further for 5 s. Three rounds of fixes added rules for cuts, pauses and fetches that begin anew ([cut-ends-repair](../bugs/cut-ends-repair.md)), and [two cuts](../bugs/second-cut-ends-repair.md) still zeroed pages that a disk had.
+
+**The fact.** The damaged replica knows whom it has asked, and what they answered. It asks in passes. A pass that brought nothing, and during which the same peers answered with the same states, proves that those peers cannot help.
+`force` names the nodes that hold some of the group, the replica asks them too, and `force` goes on only when such a pass has covered them all. After 30 s with nothing lent, or 30 s in all without a lender's answers, it fails and names the nodes.
+
+| option | why not |
+|---|---|
+| Count each cut as progress. | It waited for ever beside a dead node. |
+| Use `has_done_what_it_can`, which lets a damaged replica vote. | It stays set, and waits for all the voters, so it is never set beside a node in `--without`. |
+| Keep one verdict for each lender. | One lender's pages may need another's entries, so a verdict that was reached while the second was cut off is wrong. |
+| Put the verdict in the node's status. | That type is frozen. `AskSearch` goes only to nodes whose status shows level 3, so it also works on the directories of a cluster at level 2. |
+
+**Cost.** Where damage remains, up to two vain passes. The salvage's damaged nodes must run 0.4.0.
+
 ## `run`'s input
 **The guess.** Copy 0 had the terminal itself, and the run watched by inotify whether it had read. If it may have, its successor got a baited terminal that killed it at its first read.
 That took 188 lines, and still [missed a poll](../bugs/polled-typing-is-missed.md) and [refused a shell](../bugs/trap-refuses-shell.md).

@@ -11,6 +11,7 @@ pub mod local;
 mod operator;
 mod peek;
 mod port_book;
+mod search;
 mod status;
 mod survey;
 mod surveyor;

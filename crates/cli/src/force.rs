@@ -18,6 +18,7 @@ use holdfast_wire::view::orders::Step;
 use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
 
 use crate::options::ClusterOption;
+use crate::repairs::{self, Repairs};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -179,15 +180,21 @@ fn force_some(
             None => true,
             Some(first) => has_root(survey) || first.group == GroupId::Root && wait_for_root.is_zero(),
         };
+        let mut repairs = Repairs::default();
         loop {
+            let groups = Vec::from_iter(still_stuck(&survey).iter().map(|it| it.group));
+            let have_ended = repairs.have_ended(surveyor, &survey, &groups)?;
             // A group that is without a leader for this long is not merely holding an election.
-            thread::sleep(layout.timing.timers().probation);
-            crate::repairs::await_rest(surveyor, &survey, &Vec::from_iter(stuck.iter().map(|it| it.group)))?;
-            survey = survey_all(args, cluster, surveyor)?;
+            thread::sleep(if have_ended { layout.timing.timers().probation } else { LOOK_INTERVAL });
+            let before = std::mem::replace(&mut survey, survey_all(args, cluster, surveyor)?);
+            let was_searched = still_stuck(&survey).iter().all(|it| groups.contains(&it.group));
+            if !(have_ended && was_searched && repairs::are_unchanged(&before, &survey, &groups)) {
+                continue;
+            }
             if is_clear(&survey) {
                 break;
             }
-            // What has held up the root may have held up the homes' elections and repairs, so those get their time again.
+            // What has held up the root may have held up the homes' elections, so those get their time again.
             survey = look_until(ELECTION_TIMEOUT, is_clear, || survey_all(args, cluster, surveyor))?;
             if !is_clear(&survey) {
                 break;

@@ -1,128 +1,112 @@
-//! Waiting until the damaged replicas of a salvage have had all that the others can lend them.
+//! Waiting until every node of a salvage has answered that it cannot supply what the damaged replicas lack.
+//!
+//! Only those answers end the wait with success. A clock can only make it fail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use anyhow::{bail, ensure};
 use holdfast_admin::{Survey, Surveyor};
-use holdfast_wire::status::Standing;
+use holdfast_wire::levels::Level;
+use holdfast_wire::status::{ReplicaStatus, Search};
 use holdfast_wire::{GroupId, NodeId};
 
-/// A replica asks everybody anew more than twice in this time.
-const REST: Duration = Duration::from_secs(5);
-/// How long a repair may stand still beside a cut.
+/// How long a replica may be lent nothing, and how long in all it may miss a lender's answers.
 const PATIENCE: Duration = Duration::from_secs(30);
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Another host of the group that answered `before`, and now does not, or has lost touch with this node.
-fn out_of_touch(before: &Survey, survey: &Survey, node: NodeId, group: GroupId) -> Option<NodeId> {
-    let view = &survey.view;
-    let is_apart = |other: NodeId| {
-        let machine = |node: NodeId| view.nodes.get(node as usize).map(|it| it.machine());
-        machine(other) != machine(node)
-    };
-    // Nodes of one machine probe each other only if there is no other.
-    let is_probed = |other| is_apart(other) || !view.node_ids().any(is_apart);
-    let hears = |one, other| survey.status_of(one).is_some_and(|it| it.heard.contains(&other));
-    let mut others = view.group(group)?.hosts().filter(|&it| it != node && before.status_of(it).is_some());
-    others.find(|&other| {
-        survey.status_of(other).is_none() || is_probed(other) && !(hears(node, other) && hears(other, node))
-    })
-}
-
-/// What has been seen of a replica's fetches. A vain one is repeated for ever, so only getting further counts.
+/// The waits of all the damaged replicas.
 #[derive(Default)]
-struct Fetches {
-    latest: u64,
-    furthest: u64,
-    /// One has begun anew since the last new cut or change in a replica, either of which may end a useful one.
-    has_restarted: bool,
+pub struct Repairs(BTreeMap<(NodeId, GroupId), Wait>);
+
+struct Wait {
+    looked_at: Instant,
+    received: u64,
+    received_at: Instant,
+    /// A link that is cut again and again restarts a fetch for ever, so its cuts add up.
+    unheard_for: Duration,
 }
 
-impl Fetches {
-    fn get_further(&mut self, pages: u64) -> bool {
-        if pages < std::mem::replace(&mut self.latest, pages)
-            && !std::mem::replace(&mut self.has_restarted, true)
-        {
-            self.furthest = 0;
-        }
-        let is_further = pages > self.furthest;
-        self.furthest = self.furthest.max(pages);
-        is_further
-    }
-}
-
-/// Returns once no repair in these groups has got any further for a while, although their nodes heard each other.
-pub fn await_rest(surveyor: &mut Surveyor, before: &Survey, groups: &[GroupId]) -> anyhow::Result<()> {
-    let mut fetches = BTreeMap::<_, Fetches>::new();
-    let mut states = BTreeSet::new();
-    let mut cuts = BTreeSet::new();
-    let mut moved_at = Instant::now();
-    let mut cut_at = moved_at;
-    let mut had_root = true;
-    loop {
-        let mut has_rested = moved_at.max(cut_at).elapsed() >= REST;
-        let survey = surveyor.reach()?;
-        let replicas =
-            || survey.statuses().flat_map(|it| it.replicas.iter().map(|replica| (it.node, replica)));
-        let concerned = || replicas().filter(|(_, it)| groups.contains(&it.group));
-        // The root's return may be the end of a cut, during which no repair could get further.
-        let has_root =
-            replicas().any(|(_, it)| it.group == GroupId::Root && it.standing == Standing::Leading);
-        if has_root && !had_root {
-            (cut_at, has_rested) = (Instant::now(), false);
-        }
-        had_root = has_root;
-        let (mut is_seeking, mut has_moved) = (false, false);
-        for (node, it) in concerned() {
-            let lack = it.repair.map(|lack| (it.last.index, lack.lost_pages, lack.missing_entries));
-            if states.insert((node, it.group, lack)) {
-                fetches.values_mut().for_each(|it| it.has_restarted = false);
-                fetches.entry((node, it.group)).and_modify(|it| *it = Fetches::default());
-                has_moved = true;
+impl Repairs {
+    /// Whether no damaged replica of these groups can get any more from the nodes in the `survey`.
+    pub fn have_ended(
+        &mut self,
+        surveyor: &mut Surveyor,
+        survey: &Survey,
+        groups: &[GroupId],
+    ) -> anyhow::Result<bool> {
+        let mut lenders = BTreeMap::new();
+        for status in survey.statuses() {
+            for replica in
+                status.replicas.iter().filter(|it| it.repair.is_some() && groups.contains(&it.group))
+            {
+                ensure!(
+                    status.levels.newest >= Level::SECOND,
+                    "node {} has a damaged disk, and runs release {}. Start the salvage's nodes with this release",
+                    status.node,
+                    status.release
+                );
+                lenders.insert((status.node, replica.group), holders(survey, replica.group));
             }
         }
-        for (node, replica) in concerned().filter(|(_, it)| it.repair.is_some()) {
-            let cut_from = out_of_touch(before, &survey, node, replica.group);
-            let has_lender =
-                replicas().any(|(other, it)| other != node && it.group == replica.group && it.last.index > 0);
-            if !has_lender && cut_from.is_none_or(|other| survey.status_of(other).is_some()) {
+        let mut searches = surveyor.searches(&lenders);
+        let mut have_ended = true;
+        for ((node, group), lenders) in lenders {
+            let Some(search) = searches.remove(&(node, group)).unwrap_or(Some(Search::default())) else {
                 continue;
-            }
-            if fetches.is_empty() {
+            };
+            let unheard = Vec::from_iter(lenders.iter().copied().filter(|it| !search.heard.contains(it)));
+            if self.0.is_empty() {
                 holdfast_cli::say!("Waiting while the damaged replicas borrow from the others.");
             }
-            is_seeking = true;
-            let fetches = fetches.entry((node, replica.group)).or_default();
-            if let Some(other) = cut_from {
-                anyhow::ensure!(
-                    moved_at.elapsed() < PATIENCE,
-                    "node {node} cannot borrow what {} lacks, since it does not keep in touch with node {other}. Mend their link, \
-                     or stop node {other} and name it in --without. Then run this again",
-                    replica.group
+            let wait = self.0.entry((node, group)).or_insert_with(Wait::new);
+            let has_ended = search.is_exhausted && unheard.is_empty();
+            if !wait.may_go_on(&search, has_ended, unheard.is_empty()) {
+                let silent = if unheard.is_empty() { lenders } else { unheard };
+                bail!(
+                    "node {node} cannot borrow what {group} lacks, since nodes {silent:?} have not answered whether they have it. \
+                     Mend their link, or stop the nodes that cannot be reached and name them in --without. Then run this again"
                 );
-                (cut_at, has_rested) = (Instant::now(), false);
-                fetches.has_restarted &= !cuts.insert((node, replica.group, other));
             }
-            has_moved |= fetches.get_further(replica.pages_received);
+            have_ended &= has_ended;
         }
-        if !is_seeking || has_rested && !has_moved {
-            return Ok(());
-        }
-        if has_moved {
-            moved_at = Instant::now();
-        }
-        std::thread::sleep(LOOK_INTERVAL);
+        Ok(have_ended)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_fetch_that_begins_anew_counts_once() {
-        let mut fetches = Fetches::default();
-        let seen = [5, 9, 0, 4, 9, 0, 4, 9, 10].map(|pages| fetches.get_further(pages));
-        assert_eq!(seen, [true, true, false, true, true, false, false, false, true]);
+impl Wait {
+    fn new() -> Wait {
+        let now = Instant::now();
+        Wait { looked_at: now, received: 0, received_at: now, unheard_for: Duration::ZERO }
     }
+
+    fn may_go_on(&mut self, search: &Search, has_ended: bool, hears_all: bool) -> bool {
+        let now = Instant::now();
+        if !hears_all {
+            self.unheard_for += now - self.looked_at;
+        }
+        if has_ended || search.received != self.received {
+            self.received = search.received;
+            self.received_at = now;
+        }
+        self.looked_at = now;
+        has_ended || self.unheard_for.max(now - self.received_at) < PATIENCE
+    }
+}
+
+/// The nodes that have something of the group. The others' statuses are their answer that they can supply nothing.
+fn holders(survey: &Survey, group: GroupId) -> Vec<NodeId> {
+    let holds = |it: &ReplicaStatus| it.group == group && (it.last.index > 0 || it.repair.is_some());
+    survey.statuses().filter(|status| status.replicas.iter().any(holds)).map(|status| status.node).collect()
+}
+
+/// Whether both surveys show the same processes, with the same damage in these groups.
+pub fn are_unchanged(before: &Survey, after: &Survey, groups: &[GroupId]) -> bool {
+    let damage = |survey: &Survey| {
+        let replicas =
+            survey.statuses().flat_map(|it| it.replicas.iter().map(|replica| (it.process, replica)));
+        let damaged = replicas.filter(|(_, it)| it.repair.is_some() && groups.contains(&it.group));
+        Vec::from_iter(damaged.map(|(process, it)| (process, it.group, it.last, it.repair)))
+    };
+    let answering = |survey: &Survey| Vec::from_iter(survey.statuses().map(|it| it.node));
+    damage(before) == damage(after) && answering(before) == answering(after)
 }

@@ -4,8 +4,7 @@ import threading
 from cases.damaged_disks import checkpointed_cluster, damage, start_salvage
 from lab import *
 
-KNOWN = ("second-cut-ends-repair", "force gave up pages")
-RACE = True
+TRIES = 3
 
 
 def main(turn: int) -> None:

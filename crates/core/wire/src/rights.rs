@@ -72,9 +72,9 @@ fn rank_of(message: &Message) -> Rank {
         WhoLeads(_) | AskStatus { .. } | TestBytes(_) => Rank::ReadOnly,
         // What these hold is checked once it is unpacked.
         MessageBatch(_) | Piece(_) => Rank::ReadOnly,
-        ForceRoot(..) | GiveUp(_) | Keys(_) => Rank::Operator,
+        ForceRoot(..) | GiveUp(_) | Keys(_) | AskSearch(..) => Rank::Operator,
         FromHome(..) | FromRoot(_) | Leads(..) | NotLeader(..) | Status(_) | PieceReceipt(_) => Rank::Node,
-        Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) => Rank::Node,
+        Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) | Search(..) => Rank::Node,
     }
 }
 

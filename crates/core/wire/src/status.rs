@@ -220,3 +220,14 @@ pub struct RepairStatus {
     /// From the first that it has not found to the last that it had.
     pub missing_entries: u64,
 }
+
+/// How far a damaged replica has got in asking its peers for what it lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// The nodes whose answers it has now, itself included.
+    pub heard: Vec<NodeId>,
+    /// It has asked each of those for all that it lacks, and none could supply any of it.
+    pub is_exhausted: bool,
+    /// Rises whenever it is lent entries, or a part of a state.
+    pub received: u64,
+}

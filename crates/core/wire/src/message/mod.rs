@@ -97,6 +97,11 @@ pub enum Message {
     TestBytes(bytes::Bytes),
     /// Between endpoints, which act on it themselves.
     Keys(Box<crate::keys::KeyMessage>),
+    /// From level 3. From `holdfast force`, to a salvage's node whose status shows that it speaks that level: these nodes hold some of
+    /// the group, so its damaged replica is to ask them too. Answered by `Search`.
+    AskSearch(GroupId, Vec<NodeId>),
+    /// From level 3. None if that node's replica seeks nothing.
+    Search(GroupId, Option<crate::status::Search>),
 }
 
 impl Message {

@@ -2,17 +2,24 @@
 
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::message::{RepairMessage, ReplicaBody, ReplicaMessage};
+use holdfast_wire::status::Search;
 
 use crate::host::Host;
 use crate::machine::StateMachine;
-use crate::replica::Replica;
 use crate::replica::stored::Stored;
+use crate::replica::{Mode, Replica};
 
 impl<M: StateMachine> Replica<M> {
     /// Whether it is catching up without its files. A vote alone does not count: it promises no more than that of a node without a
     /// replica, and the election may come to nothing.
     pub(in crate::replica) fn has_gone_on(&self) -> bool {
         self.core.admission.has_rejoined() && (self.core.last().index > 0 || self.receiver.is_receiving())
+    }
+
+    /// Has a damaged replica ask these nodes too, and says how far it has got. None if it seeks nothing.
+    pub fn search_among(&mut self, lenders: Vec<NodeId>, cx: &Host<M::Shared>) -> Option<Search> {
+        let is_mending = matches!(self.mode(cx), Mode::Repairing | Mode::Halted) && !self.has_gone_on();
+        self.repair.search_among(lenders).filter(|_| is_mending)
     }
 
     pub(in crate::replica) fn handle_while_repairing(
