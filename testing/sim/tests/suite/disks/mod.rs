@@ -9,6 +9,7 @@ mod halts;
 mod holes;
 mod leavers;
 mod pairs;
+mod searches;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
