@@ -13,4 +13,4 @@ status: fixed
 
 **Fix.** `force` no longer infers the end of a repair from a lack of progress. It asks each damaged replica whether every node that holds some of the group has answered that it cannot supply the rest. See [commands-act-on-facts](../decisions/commands-act-on-facts.md#force).
 
-**Tests.** The case `second-cut-ends-repair`, and `a_pass_during_which_a_peer_was_silent_proves_nothing`.
+**Tests.** The cases `second-cut-ends-repair` and `force-on-earlier-disks`, and in the simulator `a_search_is_exhausted_only_once_all_lenders_together_have_nothing_more`, which fails if a disturbed pass counts.

@@ -40,7 +40,7 @@ impl Repairs {
                 status.replicas.iter().filter(|it| it.repair.is_some() && groups.contains(&it.group))
             {
                 ensure!(
-                    status.levels.newest >= Level::SECOND,
+                    status.levels.newest >= Level::THIRD,
                     "node {} has a damaged disk, and runs release {}. Start the salvage's nodes with this release",
                     status.node,
                     status.release
