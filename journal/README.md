@@ -119,6 +119,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [heap](decisions/heap.md): allocating inside sections
 - [plain-pointers](decisions/plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
 - [undoing-whole](decisions/undoing-whole.md): an exception undoes its whole section, and a dry run of its destructor shows what must stay
+- [snapshot-read](decisions/snapshot-read.md): a search inside a plain writing section that conflicts with nobody
 - [layouts](decisions/layouts.md): a root remembers every type that it leads to, and how much of a struct C++ shows
 - [ptr-iterator](decisions/ptr-iterator.md): why `*p` is still not a reference
 - [ptr-guesses-nothing](decisions/ptr-guesses-nothing.md): `->` only in plain sections, and the end of scopes and mirrors
