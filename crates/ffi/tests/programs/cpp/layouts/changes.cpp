@@ -165,15 +165,19 @@ static void a_caught_exception_leaves_the_root_as_it_was() {
   store<Old>();
   const auto before = IN_SECTION(root<Old>("shop"));
 #ifdef PLAIN
-  plain::atomically([] {
+  const auto replace_and_throw = [] {
+    plain::atomically([] {
+      plain::set_root("shop", new (plain::shared) New{});
+      throw 1;
+    });
+  };
+  THROWS(int, replace_and_throw());
+  THROWS(holdfast::Invalid, plain::atomically([=] {
     try {
-      plain::atomically([] {
-        plain::set_root("shop", new (plain::shared) New{});
-        throw 1;
-      });
+      replace_and_throw();
     } catch (int) {
     }
-  });
+  }));
 #else
   ours().run([&](holdfast::Section &section) {
     THROWS(holdfast::Invalid, section.root<New>("shop"));
