@@ -34,6 +34,7 @@ pub fn take_turn(file: &ClusterFile) -> io::Result<Option<UnixDatagram>> {
 
 /// Refuses a copy that may be torn, and gives a whole one a secret of its own, and ports, from `port` on if that is given.
 pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyhow::Result<()> {
+    digests::check(dir)?;
     let path = dir.join(OWNER_FILE);
     let owner: Option<Owner> = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
     if let Some(owner) = &owner {
@@ -49,7 +50,6 @@ pub fn take_over(dir: &Path, file: &mut ClusterFile, port: Option<u16>) -> anyho
             original.display(),
             dir.display()
         );
-        digests::check(dir)?;
         if relation == Relation::Copy || owner.was_not_moved_to(dir)? {
             tracing::warn!("this is a copy of {}, whose keys do not open it", original.display());
             let nodes = file.nodes();

@@ -213,6 +213,7 @@ fn a_copy_in_which_any_file_is_not_the_originals_is_refused_by_its_name() {
         refuses(&format!("rm copy/{name}"), &format!("copy/{name} is missing"));
     }
     assert!(skipped > 0);
+    refuses("rm copy/up.json copy/node0/log-*", "is missing");
     refuses("truncate -s 9 copy/up.digests-*", "is damaged");
     refuses("touch copy/node0/left-over", "copy/node0/left-over is not in the original");
 
