@@ -122,9 +122,9 @@ hf_status hf_root_set(hf_section *section, const char *name, hf_addr addr);
 hf_status hf_root_get_tagged(hf_section *section, const char *name, hf_addr *addr, uint64_t *tag);
 hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr, uint64_t tag);
 /* The same with a layout too: JSON that describes the type and all that it leads to, as in
- * crates/holdfast/layouts.md. A root whose tag or layout differs is HF_INVALID. But if `differs` is
- * not NULL, such a root reads as 0 and sets *differs, and hf_last_error says how it differs.
- * A root that is set already and has no layout gets none here, and the two setters above drop one. */
+ * crates/holdfast/layouts.md. A root whose tag or layout differs, or that has no layout, is HF_INVALID.
+ * But if `differs` is not NULL, such a root reads as 0 and sets *differs, and hf_last_error says why.
+ * The two setters above drop a root's layout. */
 hf_status hf_root_get_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
                             hf_addr *addr, int *differs);
 hf_status hf_root_set_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
@@ -132,6 +132,9 @@ hf_status hf_root_set_typed(hf_section *section, const char *name, uint64_t tag,
 /* For a migration: a root of another type reads as 0, and one that has no layout is HF_INVALID. */
 hf_status hf_root_get_if(hf_section *section, const char *name, uint64_t tag, const char *layout,
                          hf_addr *addr);
+/* Gives a layout to a root that has none. HF_INVALID if the root's tag or layout differs, or if the
+ * type does not fit in its block. Beyond that, it takes the caller's word for the type. */
+hf_status hf_root_record_layout(hf_section *section, const char *name, uint64_t tag, const char *layout);
 /* Copies a root's layout as snprintf would. *len is its whole length, or 0 if it has none. */
 hf_status hf_root_get_layout(hf_section *section, const char *name, char *into, size_t capacity,
                              size_t *len);
@@ -219,6 +222,9 @@ int hf_is_in_body(void);
  * HF_INVALID where hf_run would. It runs each of its bodies through the second. */
 hf_status hf_refuse_in_body(void);
 void hf_as_body(void (*body)(void *arg), void *arg);
+/* By this it says that it believes nothing that a try has read before hf_finish returns. A read-only
+ * try may then check its arrays together, as in hf_run. */
+hf_status hf_promise_finish(hf_section *section);
 
 /* A procedure is the body of a call. It must have no effect but through `section` and `output`, since
  * it may run many times. It returns as hf_run's body does. Input and output may each have 64 KiB, and

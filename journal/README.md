@@ -38,6 +38,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [following-pointers](decisions/following-pointers.md): a home sends what a read leads to
 - [follower-reports](decisions/follower-reports.md): the cost of replication, and half a round trip less
 - [versions](decisions/versions.md): a time for each line, and old versions for readers
+- [serials](decisions/serials.md): telling a collection from whatever has its address later, old ones included
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
 - [forgetful-voters](decisions/forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bugs/rejected-majority.md)

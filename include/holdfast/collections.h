@@ -43,7 +43,8 @@ static inline bool hf_cursor_is_at_end(const hf_cursor *cursor) { return cursor-
 hf_status hf_array_create(hf_section *section, size_t element_len, uint64_t count, hf_collection *array);
 /* The address of `count` elements from `start` on. HF_INVALID if the array does not have them,
  * or if the try is open and finds it destroyed. A try's first call for an array may wait
- * for a round trip. After eight such calls, a writing try may find out only when it ends. */
+ * for a round trip. After eight such calls, a try of hf_run or a writing one may find out only
+ * when it allocates, frees or ends. */
 hf_status hf_array_locate(hf_section *section, const hf_collection *array, size_t element_len,
                           uint64_t start, uint64_t count, hf_addr *addr);
 hf_status hf_array_destroy(hf_section *section, const hf_collection *array);

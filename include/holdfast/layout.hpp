@@ -356,9 +356,7 @@ struct __attribute__((visibility("hidden"))) Root {
   }
 
   static hf_status record_layout(hf_section *section, const char *name, hf_addr) {
-    hf_addr unused;
-    const hf_status status = get(section, name, &unused);
-    return status == HF_OK ? hf_root_set_layout(section, name, layout()) : status;
+    return hf_root_record_layout(section, name, tag_of<T>, layout());
   }
 
   static const char *layout() {

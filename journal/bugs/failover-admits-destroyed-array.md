@@ -12,7 +12,7 @@ It went by the allocator's hint, which counts a home as out of reach as soon as 
 
 **Fix.** The question waits until the home has been sought in vain for longer than a failover takes: five times `--failover-ms`, so one second. The commit's postponed questions do likewise.
 
-**What stays.** After that second, or at the timeout, the question is dropped as before. That is a part of freed-memory-is-read.
+**What stayed.** After that second, or at the timeout, the question was dropped as before. Since [serials](../decisions/serials.md) it never is.
 
 **Cost.** A section that uses an array waits for a failover of the array's first home, even if its elements lie elsewhere. If that home is lost, sections wait for about a second, and later ones not at all. With a shorter timeout they can fail during that second.
 

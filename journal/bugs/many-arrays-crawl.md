@@ -1,11 +1,7 @@
 ---
-status: open
-kind: slow
-summary: A read-only section waits for a round trip at each `Array` whose line of the heap it lacks, unless it has prefetched the same index of each. In Rust it does so only for elements that are zero. New in 0.3.0.
-workaround: In Rust and C, prefetch the arrays from their starts in one call. Or keep many rows in one `Array`, use a writing section, or load through pointers that you have kept.
-tests: [`and_so_they_do_at_another_index_in_each`](../../crates/holdfast/tests/sections/cache.rs)
+status: fixed
 ---
-# many-arrays-crawl: a section waited for a round trip at each array (open for some read-only ones)
+# many-arrays-crawl: a section waited for a round trip at each array
 
 **Found by.** A model reading the [check for destroyed arrays](freed-memory-is-read.md), which brought it.
 
@@ -24,7 +20,10 @@ In two runs on three cores, 40,000 arrays took 0.13 to 0.14 s, and 150,000 took 
 But a prefetch of over eight ranges shows which questions will come. Once the try asks about an array that holds the start of one, it takes the nearest 1,024 starts for the same place in other arrays, and fetches their lines together.
 A wrong guess changes no answer. It costs one more read for each range, and the try waits at most once for each prefetch for a home that is silent. For 200 arrays, over 200 round trips became fewer than 20.
 
-**What stays.** A prefetch of another index in each array does not show where the arrays begin. C++'s `Array::at` and Python ask before they know any address, so there is no prefetch to go by. In Rust it takes elements that are zero.
+**What stayed.** A prefetch of another index in each array does not show where the arrays begin. C++'s `Array::at` and Python ask before they know any address, so there is no prefetch to go by. In Rust it takes elements that are zero.
+
+**Last fix.** With [serials](../decisions/serials.md) the guessing is gone. A read fetches the array's seal beside its elements. A read-only try that a loop runs, in any language, postpones its checks as a writing one does, since nothing is returned before its end.
+Only its first try does so, so a long body that outlasts its snapshot cannot repeat for ever. A section that is begun by hand still asks at once, because nothing would check it later.
 
 **Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, as does `so_do_read_only_reads_of_their_zeros`. `so_is_one_among_many_that_are_live` tries each ending on a destroyed one, and `a_try_may_destroy_many_arrays_but_each_only_once` their destruction.
-`a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::and_so_they_do_at_another_index_in_each` is expected to fail.
+`a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::and_so_they_do_at_another_index_in_each` counts the last case.

@@ -69,7 +69,7 @@ class Section:
             return self.at(addr, declared)
         layout = self._attempt.root_layout(_name_bytes(name))
         if layout is None:
-            raise Invalid(f"the root {name!r} has no layout, so pass its type: section.root(name, TYPE)")
+            raise Invalid(f"the root {name!r} has no layout, so record its type: section.record_layout(name, TYPE)")
         return self.at(addr, parse(layout))
 
     def root_or_create(self, name: str, of: type[ObjectT], make: Callable[[], ObjectT] | None = None) -> ObjectT:
@@ -81,6 +81,14 @@ class Section:
             require(made, declared)
             self.set_root(name, made)
         return self.root(name, of)
+
+    def record_layout(self, name: str, of: type[Object] | Type) -> None:
+        """Gives a layout to a root that has none. It takes the program's word that these types wrote the data."""
+        self._attempt.root_record_layout(_name_bytes(name), declare(of).json)
+
+    def forget_layout(self, name: str) -> None:
+        """Undoes `record_layout`. The data is not touched."""
+        self._attempt.root_record_layout(_name_bytes(name), None)
 
     def set_root(self, name: str, to: Object | None) -> None:
         """Names an object, and stores its layout. A value that has no address is given one. None removes the root."""

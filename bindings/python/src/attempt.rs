@@ -175,6 +175,14 @@ impl Try {
         Ok(addr.0)
     }
 
+    /// None takes the layout away.
+    fn root_record_layout(&self, py: Python<'_>, name: &[u8], layout: Option<&[u8]>) -> PyResult<()> {
+        step!(py, self, |section| match layout {
+            Some(layout) => section.root_record_layout(name, RootType { tag: 0, layout }).await,
+            None => section.forget_layout(name).await,
+        })
+    }
+
     fn root_set(&self, py: Python<'_>, name: &[u8], addr: u64, layout: Option<&[u8]>) -> PyResult<()> {
         step!(py, self, |section| match layout {
             Some(layout) => section.root_set_typed(name, Addr(addr), RootType { tag: 0, layout }).await,

@@ -53,7 +53,7 @@ impl Collection {
         let count = cast::<_, Array<u8>>(self.handle).len() as u64;
         let first = operate!(py, self.attempt, |section| {
             let first = array::locate(&self.handle, self.value_size, 0, count)?;
-            array::expect_live(section, &self.handle).await.map(|()| first)
+            array::expect_live(section, &self.handle, None).await.map(|()| first)
         })?;
         Ok((first.0, count))
     }

@@ -163,6 +163,27 @@ def test_a_destroyed_collection_is_refused(space, name, field):
         space.run_read_only(lambda section: bool(getattr(section.root(name), field)))
 
 
+def test_so_is_one_whose_memory_another_has_taken(space, name):
+    def replace(section):
+        stale = section.root_or_create(name, Array[i64], lambda: section.create(Array[i64], 8))
+        stale.destroy()
+        section.create(Array[i64], 8)[0] = 7
+
+    space.run(replace)
+    with pytest.raises(holdfast.Invalid, match="destroyed"):
+        space.run_read_only(lambda section: section.root(name)[0])
+
+
+def test_a_root_that_has_no_layout_opens_once_that_is_recorded(space, name):
+    space.run(lambda section: section.set_root(name, books_of(section, 7)))
+    space.run(lambda section: section.forget_layout(name))
+    for of in [Books, None]:
+        with pytest.raises(holdfast.Invalid, match="record_layout"):
+            space.run_read_only(lambda section, of=of: section.root(name, of))
+    space.run(lambda section: section.record_layout(name, Books))
+    assert space.run_read_only(lambda section: section.root(name).miles[0]) == 7
+
+
 def test_a_swap_that_would_lose_a_struct_is_refused(space):
     class Job(Struct):
         id: i64

@@ -113,9 +113,14 @@ pub unsafe extern "C" fn hf_array_locate(
         let addr = cleared(addr, "addr", 0)?;
         let array = given(collection)?;
         let found = raw::array::locate(array, element_len, start, count)?;
-        // A try that is over can ask the heap nothing, and can use no element either.
+        // A try that is over can read nothing, and can use no element either.
         if section.check().is_ok() {
-            raw::array::expect_live(section, array).await?;
+            raw::array::expect_live(
+                section,
+                array,
+                Some((found, element_len.saturating_mul(count as usize))),
+            )
+            .await?;
         }
         *addr = found.0;
         Ok(())

@@ -287,6 +287,7 @@ pub unsafe extern "C" fn hf_run(
         }
         // SAFETY: see the crate's rule.
         let mut section = unsafe { begin(space, flags) }?;
+        section.as_async().promise_finish();
         loop {
             // SAFETY: the handle outlives the call, and the body cannot free it.
             let status = lend(&mut section, |handle| run_as_body(|| unsafe { body(handle, arg) }));
@@ -295,6 +296,16 @@ pub unsafe extern "C" fn hf_run(
             }
         }
     })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_promise_finish(section: *const SectionHandle) -> Status {
+    let promise = |section: &mut Section| {
+        section.as_async().promise_finish();
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section_briefly(section, promise) }
 }
 
 #[unsafe(no_mangle)]

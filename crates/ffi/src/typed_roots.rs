@@ -71,6 +71,22 @@ pub unsafe extern "C" fn hf_root_set_typed(
 }
 
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_root_record_layout(
+    section: *const SectionHandle,
+    name: *const c_char,
+    tag: u64,
+    layout: *const c_char,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe {
+        with_section(section, |section| {
+            let of = RootType { tag, layout: string(layout, "layout")? };
+            block_on(section.as_async().root_record_layout(string(name, "name")?, of))
+        })
+    }
+}
+
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_root_get_layout(
     section: *const SectionHandle,
     name: *const c_char,

@@ -439,11 +439,10 @@ fn so_is_one_whose_memory_has_been_allocated_again() {
         array.destroy(section)?;
         Array::from_slice(section, &[8_u64; 8])
     });
-    assert_eq!(next, array);
-    let read = space.run(|section| array.get(section, 0));
-    holdfast_known::known_issue("freed-memory-is-read", "reads as", || {
-        assert!(read.is_err(), "it reads as {read:?}")
-    });
+    assert_eq!(next.addr(), array.addr());
+    expect_destroyed(&space, &|section| array.get(section, 0).map(drop));
+    expect_destroyed(&space, &|section| array.destroy(section));
+    assert_eq!(run(&space, |section| next.to_vec(section)), [8; 8]);
 }
 
 #[test]
@@ -461,52 +460,6 @@ fn keys_that_were_chosen_to_collide_make_a_map_no_deeper() {
     // By chance, all sixteen meet again once in 8^15 times.
     assert_eq!(allocated(&space).len(), 2, "one table should have told the keys apart");
     assert!(keys.iter().all(|key| run(&space, |section| map.get(section, key)) == Some(*key)));
-}
-
-/// As a backup of the former release brings them.
-#[test]
-fn collections_of_layout_1_are_still_read_and_written() {
-    /// A handle's last four bytes are its version.
-    fn as_layout_1<T: Plain>(section: &mut Section, collection: T) -> Result<T> {
-        let place = section.alloc(32, Addr(0))?;
-        section.store(Ptr::at(place), &collection)?;
-        section.write(Addr(place.0 + 28), &1_u32.to_le_bytes())?;
-        section.load(Ptr::at(place))
-    }
-    let (_cluster, space) = start();
-    let queue = run(&space, |section| {
-        let queue = Queue::<u64>::create(section)?;
-        queue.push(section, 1, &7)?;
-        as_layout_1(section, queue)
-    });
-    assert_eq!(run(&space, |section| queue.pop(section)), Some((1, 7)));
-
-    let map = run(&space, |section| {
-        let map = Map::<u64, u64>::create(section, 0)?;
-        as_layout_1(section, map)
-    });
-    run(&space, |section| (0..2000).try_for_each(|key| map.insert(section, &key, &key).map(drop)));
-    // Each key is where that layout has it: 16 buckets of 256 bytes and then 8, by XXH3 with the depth as its seed.
-    run(&space, |section| {
-        let place = section.alloc(32, Addr(0))?;
-        section.store(Ptr::at(place), &map)?;
-        let first: u64 = section.load(Ptr::at(place))?;
-        for key in 0..2000_u64 {
-            let (mut table, mut depth) = (first, 0);
-            let bucket: [u64; 32] = loop {
-                let index = xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), depth)
-                    % if depth == 0 { 16 } else { 8 };
-                let bucket: [u64; 32] = section.load(Ptr::at(Addr(table + index * 256)))?;
-                if bucket[1] == 0 {
-                    break bucket;
-                }
-                (table, depth) = (bucket[1], depth + 1);
-            };
-            assert!(bucket[2..].chunks(2).take(bucket[0] as u32 as usize).any(|entry| entry == [key, key]));
-            assert_eq!(map.get(section, &key)?, Some(key));
-        }
-        Ok(())
-    });
 }
 
 #[test]

@@ -57,20 +57,23 @@ fn a_root_of_the_last_release_gets_a_layout_only_when_asked_and_can_lose_it() ->
     let (_cluster, space, shop) = start();
     space
         .run(|section| block_on(section.as_async().root_set_tagged("shop", shop.addr(), old::Shop::SHAPE)))?;
-    let assert_only_the_tag_is_checked = || {
-        assert_eq!(open(&space), Ok(Some(shop)));
-        assert_refused(open::<old::Job>(&space), "another type than Job");
+    let assert_it_has_no_layout = || {
+        assert_refused(open::<old::Shop>(&space), "call record_layout");
+        assert_refused(open::<Shop>(&space), "call record_layout");
         assert_refused(space.run(|section| section.root_if::<Shop>("shop")), "has no layout");
-        let misread = open::<Shop>(&space).unwrap().unwrap();
-        space.run(|section| section.set_root("shop", misread)).unwrap();
+        assert_refused(space.run(|section| section.root_or_create("shop", |_| Ok(7_u64))), "has no layout");
+        assert_refused(
+            space.run(|section| section.record_layout::<old::Job>("shop")),
+            "another type than Job",
+        );
         assert_eq!(space.run(|section| section.root_layout("shop")), Ok(None));
     };
-    assert_only_the_tag_is_checked();
+    assert_it_has_no_layout();
 
     space.run(|section| section.record_layout::<Shop>("shop"))?;
     assert_refused(open::<old::Shop>(&space), "`customer` in the space");
     space.run(|section| section.forget_layout("shop"))?;
-    assert_only_the_tag_is_checked();
+    assert_it_has_no_layout();
 
     space.run(|section| section.record_layout::<old::Shop>("shop"))?;
     assert_refused(open::<Shop>(&space), "`customer` in this program");
@@ -83,10 +86,13 @@ fn a_root_of_the_last_release_gets_a_layout_only_when_asked_and_can_lose_it() ->
 fn a_root_that_has_no_layout_refuses_another_type() {
     let (_cluster, space, shop) = start();
     space.run(|section| section.root_set("shop", shop.addr())).unwrap();
+    assert_refused(open::<Job>(&space), "has no layout");
+    let too_large = space.run(|section| section.record_layout::<[Job; 2]>("shop"));
+    assert_refused(too_large, "32 bytes in this program, but its block only 16");
+    // Setting it says what lies there.
+    space.run(|section| section.set_root("shop", shop)).unwrap();
     assert_eq!(open(&space), Ok(Some(shop)));
-    assert_refused(open::<[Job; 2]>(&space), "32 bytes in this program, but its block only 16");
-    let opens = open::<Job>(&space).is_ok();
-    holdfast_known::known_issue("old-roots-unchecked", "it opens", || assert!(!opens, "it opens as a Job"));
+    assert_refused(open::<Job>(&space), "another type than Job");
 }
 
 #[test]
@@ -109,37 +115,37 @@ fn setting_a_root_adds_the_programs_tags_and_takes_none_away() -> Result<()> {
 #[test]
 fn a_program_that_has_no_tag_leaves_a_roots_tag_as_it_is() -> Result<()> {
     let (_cluster, space, shop) = start();
-    space.run(|section| section.forget_layout("shop"))?;
     let json = Layout::of::<old::Shop>().to_json();
     let untagged = RootType { tag: 0, layout: json.as_bytes() };
     space.run(|section| block_on(section.as_async().root_set_typed(b"shop", shop.addr(), untagged)))?;
-    assert_refused(open::<old::Job>(&space), "another type than Job");
+    let tagged = space.run(|section| block_on(section.as_async().root_get_tagged("shop")));
+    assert_eq!(tagged, Ok((shop.addr(), old::Shop::SHAPE)));
     assert_eq!(open(&space), Ok(Some(shop)));
     Ok(())
 }
 
 #[test]
 fn a_layout_costs_no_round_trip_and_another_languages_only_once() {
-    let (cluster, space, shop) = start();
-    space.run(|section| section.root_set("bare", shop.addr())).unwrap();
+    let (cluster, _, shop) = start();
     let space = Space::attach(cluster.cluster_file()).unwrap();
-    let lines_read = |name: &str, layout: &str| {
+    let lines_read = |layout: Option<&str>| {
         let mut section = space.begin_read_only().unwrap();
         let count = || space.stats().cache_hits + space.stats().cache_misses;
         let before = count();
-        let wanted = RootType { tag: 0, layout: layout.as_bytes() };
-        assert_eq!(block_on(section.as_async().root_get_typed(name.as_bytes(), wanted)), Ok(shop.addr()));
+        let found = match layout.map(|layout| RootType { tag: 0, layout: layout.as_bytes() }) {
+            Some(wanted) => block_on(section.as_async().root_get_typed(b"shop", wanted)),
+            None => section.root_get("shop"),
+        };
+        assert_eq!(found, Ok(shop.addr()));
         drop(section);
         count() - before
     };
     let same = Layout::of::<old::Shop>().to_json();
     let unnamed = same.replace(r#""name":"amount","#, "");
-    // The first opening of a root with no layout also measures its block.
-    lines_read("bare", &same);
-    let bare = lines_read("bare", &same);
-    assert_eq!(lines_read("shop", &same), bare);
-    assert!(lines_read("shop", &unnamed) > bare);
-    assert_eq!(lines_read("shop", &unnamed), bare);
+    let bare = lines_read(None);
+    assert_eq!(lines_read(Some(&same)), bare);
+    assert!(lines_read(Some(&unnamed)) > bare);
+    assert_eq!(lines_read(Some(&unnamed)), bare);
 }
 
 #[test]

@@ -34,6 +34,8 @@ fn a_root_remembers_its_type() {
     let error = space.run(|section| section.root::<[u64; 17]>("truck")).unwrap_err();
     assert!(error.to_string().contains("\"truck\" was set as another type than [u64; 17]"), "{error}");
     space.run(|section| section.root_set("untyped", truck.addr())).unwrap();
+    assert!(space.run(|section| section.root::<Truck>("untyped")).is_err());
+    space.run(|section| section.record_layout::<Truck>("untyped")).unwrap();
     assert_eq!(space.run(|section| section.root("untyped")), Ok(Some(truck)));
 }
 

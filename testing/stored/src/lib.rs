@@ -12,20 +12,23 @@ const ENTRIES: u64 = 1_500;
 const LINKS: u64 = 300;
 
 holdfast::plain! {
-    struct Link {
+    /// One of a list.
+    pub struct Link {
         value: u64,
         next: Ptr<Link>,
     }
 
-    struct Depot {
+    /// Under the root `depot`.
+    pub struct Depot {
         list: Ptr<Link>,
-        array: Array<u64>,
-        map: Map<u64, u64>,
+        pub array: Array<u64>,
+        pub map: Map<u64, u64>,
         queue: Queue<u64>,
-        sharded: ShardedQueue<u64>,
+        pub sharded: ShardedQueue<u64>,
     }
 
-    struct Bank {
+    /// Under the root `bank`.
+    pub struct Bank {
         accounts: Array<i64>,
         /// How many transfers each teller has made.
         counts: Array<u64>,

@@ -1,12 +1,17 @@
+mod model;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use holdfast::Space;
 use holdfast::collections::Map;
-use holdfast_stored::{TELLERS, check, transfer, use_up};
+use holdfast::{Addr, Ptr, Result, Section, Space};
+use holdfast_stored::{Bank, Depot, TELLERS, check, transfer, use_up};
 use holdfast_testbed::{Cluster, binary};
 use rustix::fs::{FlockOperation, flock};
+use tempfile::TempDir;
+
+use self::model::{Model, Thing};
 
 fn sample(commit: &str, file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("samples").join(commit).join(file)
@@ -24,26 +29,69 @@ fn attach(cluster: &Cluster) -> Space {
 fn version_of_a_new_map(space: &Space) -> u32 {
     let map = space.run(|section| Map::<u64, u64>::create(section, 0)).unwrap();
     space.run(|section| map.destroy(section)).unwrap();
-    holdfast::bytemuck::cast::<_, [u32; 8]>(map)[7]
+    holdfast::bytemuck::cast::<_, [u32; 8]>(map)[7] % 256
 }
 
-fn its_backup_opens_whole(commit: &str) {
+/// The step that a root of release 0.1.0 needs, since it has no layout.
+fn record_missing_layouts(space: &Space) {
+    if space.run(|section| section.root_layout("depot")).unwrap().is_none() {
+        assert!(check(space).unwrap_err().to_string().contains("call record_layout"));
+        space
+            .run(|section| {
+                section.record_layout::<Depot>("depot")?;
+                section.record_layout::<Bank>("bank")
+            })
+            .unwrap();
+    }
+}
+
+fn restored(backup: &Path) -> Cluster {
     let cluster = Cluster::start(3, 5);
     let mut restore = Command::new(binary());
     restore.args(["restore", "--cluster"]).arg(cluster.cluster_file());
-    run(restore.arg("--from").arg(sample(commit, "space.backup")));
-    let space = attach(&cluster);
-    assert!(check(&space).unwrap().iter().all(|&made| made > 0));
-    assert_eq!(version_of_a_new_map(&space), 3);
-    use_up(&space).unwrap();
+    run(restore.arg("--from").arg(backup));
+    cluster
 }
 
-fn its_cluster_opens_whole(commit: &str) {
-    // The samples' addresses are fixed, so runs on one machine take turns.
+fn depot(space: &Space) -> Depot {
+    let load = |section: &mut Section| {
+        let depot = section.root::<Depot>("depot")?.unwrap();
+        section.load(depot)
+    };
+    space.run_read_only(load).unwrap()
+}
+
+fn its_backup_opens_whole(commit: &str) {
+    let cluster = restored(&sample(commit, "space.backup"));
+    let space = attach(&cluster);
+    record_missing_layouts(&space);
+    assert!(check(&space).unwrap().iter().all(|&made| made > 0));
+    assert_eq!(version_of_a_new_map(&space), 4);
+    let (depot, blocks) = (depot(&space), space.run_read_only(Section::allocations).unwrap());
+    use_up(&space).unwrap();
+
+    // Its handles have no serials. Each of their blocks now comes back, as zeros and then as ones.
+    let old = [Thing::Array(depot.array), Thing::Map(depot.map), Thing::Queue(depot.sharded)];
+    for thing in old {
+        let len = blocks.iter().find(|block| block.addr == thing.addr()).unwrap().len as usize;
+        space.run(|section| section.alloc_at(thing.addr(), len)).unwrap();
+        thing.assert_refused(&space, 1);
+        space.run(|section| section.write(thing.addr(), &1_u64.to_le_bytes().repeat(len / 8))).unwrap();
+        thing.assert_refused(&space, 1);
+    }
+}
+
+/// The samples' addresses are fixed, so runs on one machine take turns. The turn lasts while the file is open.
+fn unpack(commit: &str) -> (File, TempDir) {
     let turn = File::create(std::env::temp_dir().join("holdfast-samples.lock")).unwrap();
     flock(&turn, FlockOperation::LockExclusive).unwrap();
     let folder = tempfile::tempdir().unwrap();
     run(Command::new("tar").arg("-xzf").arg(sample(commit, "cluster.tar.gz")).current_dir(&folder));
+    (turn, folder)
+}
+
+fn its_cluster_opens_whole(commit: &str) {
+    let (_turn, folder) = unpack(commit);
     let confirmed = fs::read_to_string(folder.path().join("confirmed")).unwrap();
     let confirmed: Vec<u64> = confirmed.lines().map(|line| line.parse().unwrap()).collect();
     assert_eq!(confirmed.len(), TELLERS);
@@ -55,6 +103,7 @@ fn its_cluster_opens_whole(commit: &str) {
     cluster.start_all();
     cluster.wait_healthy();
     let space = attach(&cluster);
+    record_missing_layouts(&space);
     let mut counts = check(&space).unwrap();
     for (made, confirmed) in counts.iter().zip(confirmed) {
         assert!((confirmed..=confirmed + 1).contains(made), "{made} transfers of {confirmed} confirmed");
@@ -115,4 +164,72 @@ fn backup_3_with_collections_2_opens_whole() {
 #[test]
 fn backup_2_with_collections_1_opens_whole() {
     its_backup_opens_whole("b30b8ef7");
+}
+
+#[test]
+fn a_map_of_collections_1_grows_as_that_layout_has_it() -> Result<()> {
+    let cluster = restored(&sample("b30b8ef7", "space.backup"));
+    let space = attach(&cluster);
+    record_missing_layouts(&space);
+    let map = depot(&space).map;
+    space.run(|section| (0..4000).try_for_each(|key| map.insert(section, &key, &key).map(drop)))?;
+    // It has 16 buckets of 256 bytes and then 8, by XXH3 with the depth as its seed.
+    space.run_read_only(|section| {
+        for key in 0..4000_u64 {
+            let (mut table, mut depth) = (map.addr().0, 0);
+            let bucket: [u64; 32] = loop {
+                let index = xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), depth)
+                    % if depth == 0 { 16 } else { 8 };
+                let bucket: [u64; 32] = section.load(Ptr::at(Addr(table + index * 256)))?;
+                (table, depth) = (bucket[1] % (1 << 48), depth + 1);
+                if table == 0 {
+                    break bucket;
+                }
+            };
+            assert!(bucket[2..].chunks(2).take(bucket[0] as usize % 256).any(|entry| entry == [key, key]));
+            assert_eq!(map.get(section, &key)?, Some(key));
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn stale_handles_are_refused_while_memory_is_reused_and_nodes_are_killed() {
+    let mut cluster = Cluster::start(3, 3);
+    let (space, mut model) = (attach(&cluster), Model::new(1));
+    model.run(&mut cluster, &space, 600);
+    assert!(model.reused.len() >= 20, "only {} handles led to something live", model.reused.len());
+}
+
+#[test]
+fn so_are_those_from_before_the_upgrade_and_after_a_restore() {
+    let (turn, folder) = unpack("3d4daf35");
+    let mut cluster = Cluster::open(folder);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let (space, mut model) = (attach(&cluster), Model::new(2));
+    (0..60).for_each(|_| model.create(&space));
+    assert_eq!(version_of_a_new_map(&space), 3, "release 0.3.0 must read it until the upgrade is finished");
+    model.check(&space);
+    let holdfast = |cluster: &Cluster, args: &[&str]| {
+        run(Command::new(binary())
+            .args(args)
+            .arg("--cluster")
+            .arg(cluster.cluster_file())
+            .current_dir(cluster.folder()));
+    };
+    holdfast(&cluster, &["upgrade", "--finish", "--timeout", "180"]);
+    // A program that was attached hears of the new level a moment later.
+    drop(space);
+    let space = attach(&cluster);
+    assert_eq!(version_of_a_new_map(&space), 4);
+    model.run(&mut cluster, &space, 200);
+    assert!(model.reused.len() >= 10, "only {} handles led to something live", model.reused.len());
+
+    holdfast(&cluster, &["backup", "--out", "later.backup"]);
+    let mut next = restored(&cluster.folder().join("later.backup"));
+    drop((space, cluster, turn));
+    let space = attach(&next);
+    model.check(&space);
+    model.run(&mut next, &space, 100);
 }

@@ -23,7 +23,8 @@ pub fn show(
     if handle.addr().is_null() {
         return Ok(Shown::Scalar(Value::Null));
     }
-    if reader.section.allocation_at(handle.addr())?.is_none() {
+    let is_in_block = reader.section.allocation_at(handle.addr())?.is_some();
+    if !is_in_block || !block_on(raw::is_live(reader.section.as_async(), &handle))? {
         return Ok(Shown::Dangling(handle.addr().0));
     }
     if let Some(row) = row_of(reader, collection, value)? {
@@ -43,7 +44,7 @@ pub fn row_of(reader: &mut Reader, collection: &Object, element: TypeIndex) -> R
     }
     let (handle, count) = (handle_of(reader, collection)?, reader.word(collection, 8)?);
     let first = raw::array::locate(&handle, reader.layout[element].size as usize, 0, count)?;
-    block_on(handle.expect_live(reader.section.as_async()))?;
+    block_on(raw::array::expect_live(reader.section.as_async(), &handle, None))?;
     Ok(Some(Row { first: Object::at(first.0, element), count }))
 }
 

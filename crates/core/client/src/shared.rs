@@ -46,8 +46,6 @@ pub struct Shared {
     full_of_records: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
-    /// For each home, whether it has been out of reach for longer than a failover takes.
-    lost: Box<[AtomicBool]>,
     /// How often a home has been found in a new term.
     elections: AtomicU64,
     root_heard_at: Mutex<Now>,
@@ -133,7 +131,6 @@ impl Shared {
             finds_closed: AtomicBool::new(false),
             full_of_records: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
-            lost: view.homes.iter().map(|_| AtomicBool::new(false)).collect(),
             elections: AtomicU64::new(0),
             root_heard_at: Mutex::new(Now::ZERO),
             root_returned_at: AtomicU64::new(0),
@@ -306,15 +303,6 @@ impl Shared {
         self.reachable[home as usize].load(Relaxed)
     }
 
-    pub(super) fn is_lost(&self, home: HomeId) -> bool {
-        self.lost[home as usize].load(Relaxed)
-    }
-
-    /// That lasts until the home is reachable again.
-    pub(super) fn note_lost(&self, home: HomeId) {
-        self.lost[home as usize].store(true, Relaxed);
-    }
-
     pub(super) fn elections(&self) -> u64 {
         self.elections.load(Relaxed)
     }
@@ -326,7 +314,6 @@ impl Shared {
     pub(super) fn set_reachable(&self, home: HomeId, reachable: bool) {
         // Most calls change nothing, and a store would take the cache line from every thread.
         if self.is_reachable(home) != reachable {
-            self.lost[home as usize].store(false, Relaxed);
             self.reachable[home as usize].store(reachable, Relaxed);
         }
     }

@@ -3,6 +3,7 @@
 //! It starts with [`MAGIC`] and the [`FORMAT`]. Records follow: a kind (1 byte), a length (4), a body, and the XXH3
 //! of those three (8), seeded with the one before, and the first with the format. So none can be changed, dropped or moved. The last is [`END`].
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
@@ -11,12 +12,14 @@ use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BackupError, Summary};
-use crate::heap::books::GRANULE;
+use crate::heap::books::{Era, GRANULE};
 use crate::heap::memory::Bytes;
 use crate::heap::{Merger, RootValue, Roots};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
+/// All its blocks are of the old era. It is written until the cluster is at level 3.
+const FORMAT_WITHOUT_ERAS: u32 = 4;
 /// It has no [`ROOT`] record.
 const FORMAT_WITHOUT_LAYOUTS: u32 = 3;
 /// It has no [`SALVAGED`] record, and its first checksum is seeded with 0. Data comes from the former disk format this way.
@@ -25,8 +28,9 @@ pub const FORMER_FORMAT: u32 = 2;
 /// Some pages, each its number (8), a bit for each line that follows (8), and those lines. The first pass leaves out
 /// pages that are all zero.
 const PAGES: u8 = 1;
-/// Some of the heap's blocks, each its start (8) and end (8), in the order of their starts.
+/// Some of the heap's blocks, each its start (8) and end (8), in the order of their starts. The end may have [`NEW_ERA`] added.
 const BLOCKS: u8 = 2;
+const NEW_ERA: u64 = 1;
 /// Before format 4: a root's address (8), its type's tag (8), and its name.
 const ROOT_WITHOUT_LAYOUT: u8 = 3;
 const END: u8 = 4;
@@ -52,15 +56,18 @@ pub struct Writer<W> {
     out: W,
     record: Vec<u8>,
     summary: Summary,
+    era: Era,
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut out: W) -> io::Result<Writer<W>> {
-        out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+    pub fn begin(mut out: W, era: Era) -> io::Result<Writer<W>> {
+        let format = if era == Era::New { FORMAT } else { FORMAT_WITHOUT_ERAS };
+        out.write_all(&[&MAGIC[..], &format.to_le_bytes()].concat())?;
         Ok(Writer {
             out,
             record: Vec::new(),
-            summary: Summary { checksum: FORMAT.into(), ..Summary::default() },
+            summary: Summary { checksum: format.into(), ..Summary::default() },
+            era,
         })
     }
 
@@ -103,12 +110,14 @@ impl<W: Write> Writer<W> {
     }
 
     /// After all pages, and in address order.
-    pub fn blocks(&mut self, blocks: &[Bytes]) -> io::Result<()> {
+    pub fn blocks(&mut self, blocks: &[(Bytes, Era)]) -> io::Result<()> {
+        let mark = if self.era == Era::New { NEW_ERA } else { 0 };
         self.summary.blocks += blocks.len();
         blocks.chunks(MAX_BODY_BYTES / 16).try_for_each(|blocks| {
             self.record(BLOCKS, |body| {
-                for block in blocks {
-                    body.extend([block.start, block.end].map(u64::to_le_bytes).as_flattened());
+                for (block, era) in blocks {
+                    let end = if *era == Era::New { block.end | mark } else { block.end };
+                    body.extend([block.start, end].map(u64::to_le_bytes).as_flattened());
                 }
             })
         })
@@ -186,7 +195,7 @@ impl Pages {
 pub enum Part {
     Pages(Pages),
     /// In address order, and apart from each other.
-    Blocks(Vec<Bytes>),
+    Blocks(Vec<(Bytes, Era)>),
 }
 
 /// Hands over each part once it is checked. The file is known to be whole only when this returns.
@@ -206,11 +215,13 @@ pub fn read(
     require(magic == *MAGIC, "it does not start as one")?;
     fill(&mut format)?;
     let checksum = match u32::from_le_bytes(format) {
-        format @ (FORMAT | FORMAT_WITHOUT_LAYOUTS) => format.into(),
+        format @ (FORMAT | FORMAT_WITHOUT_ERAS | FORMAT_WITHOUT_LAYOUTS) => format.into(),
         FORMER_FORMAT => 0,
         other => return Err(BackupError::OtherFormat(other)),
     };
     let (mut roots, mut merger, mut last_start) = (Roots::new(), Merger::default(), 0);
+    // The bounds of the new era's blocks that the merger holds.
+    let mut new = BTreeSet::new();
     let mut summary = Summary { checksum, ..Summary::default() };
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
@@ -244,13 +255,15 @@ pub fn read(
             PASS => summary.later_passes += 1,
             SALVAGED => summary.is_salvaged = true,
             BLOCKS if len.is_multiple_of(16) => {
-                let blocks = body.chunks(16).map(|block| word(block, 0)..word(block, 1));
+                let blocks = body.chunks(16).map(|block| word(block, 0)..word(block, 1) & !NEW_ERA);
                 let is_sound = |Bytes { start, end }| {
                     let is_in_order = std::mem::replace(&mut last_start, start) <= start && start < end;
                     is_in_order && end <= 2 * MAX_SPACE_BYTES && (start | end).is_multiple_of(GRANULE)
                 };
                 require(blocks.clone().all(is_sound), "a block makes no sense")?;
-                let blocks = merger.pass(blocks);
+                let marked = body.chunks(16).filter(|block| word(block, 1) & NEW_ERA != 0);
+                new.extend(marked.map(|block| (word(block, 0), word(block, 1) & !NEW_ERA)));
+                let blocks = with_eras(merger.pass(blocks), &mut new);
                 summary.blocks += blocks.len();
                 take(Part::Blocks(blocks))?;
             }
@@ -265,7 +278,7 @@ pub fn read(
                 require(fill(&mut [0]).is_err(), "it goes on after its end")?;
                 // Only `force` makes blocks overlap, and format 2 has no other mark of it.
                 summary.is_salvaged |= merger.has_merged;
-                let blocks = merger.rest();
+                let blocks = with_eras(merger.rest(), &mut new);
                 summary.blocks += blocks.len();
                 summary.roots = roots.len();
                 take(Part::Blocks(blocks))?;
@@ -276,6 +289,14 @@ pub fn read(
     }
 }
 
+fn with_eras(blocks: Vec<Bytes>, new: &mut BTreeSet<(u64, u64)>) -> Vec<(Bytes, Era)> {
+    let dated = blocks.into_iter().map(|block| {
+        let era = if new.remove(&(block.start, block.end)) { Era::New } else { Era::Old };
+        (block, era)
+    });
+    dated.collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -283,7 +304,7 @@ mod tests {
     #[test]
     fn any_cut_any_changed_byte_and_any_tail_is_refused() {
         let mut file = Vec::new();
-        let mut writer = Writer::begin(&mut file).unwrap();
+        let mut writer = Writer::begin(&mut file, Era::New).unwrap();
         writer.mark_as_salvaged().unwrap();
         let whole = |page| Lines { page, mask: u64::MAX };
         writer
@@ -292,7 +313,8 @@ mod tests {
         writer.pages(1, [(Lines { page: 3, mask: 5 }, &[0; 128][..])].into_iter()).unwrap();
         let layout = Some(crate::heap::roots::StoredLayout { addr: 3, len: 4, hash: 5 });
         let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2, layout })];
-        writer.blocks(&[0..16, 32..64]).unwrap();
+        let written = vec![(0..16, Era::New), (32..64, Era::Old)];
+        writer.blocks(&written).unwrap();
         writer.end(&roots).unwrap();
 
         let check = |bytes: &[u8]| read(bytes, |_| Ok(()));
@@ -304,7 +326,7 @@ mod tests {
             Ok(())
         })
         .unwrap();
-        assert_eq!((blocks, found, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
+        assert_eq!((blocks, found, summary.data_bytes), (written, roots, 4096));
         assert_eq!((summary.later_passes, summary.changed_bytes), (1, 128));
         assert!(summary.is_salvaged);
         let as_format_2 = [&MAGIC[..], &FORMER_FORMAT.to_le_bytes(), &file[MAGIC.len() + 4..]].concat();

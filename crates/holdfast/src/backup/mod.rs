@@ -26,6 +26,7 @@ pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
 use self::spool::Spool;
 use crate::heap::books::Books;
+use crate::heap::survey::Walk;
 use crate::heap::{Merger, Paper, Transcript};
 use crate::{Error, Options, Space, block_on};
 
@@ -112,7 +113,7 @@ pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
 ///
 /// The heap's metadata waits in a temporary file, of up to an eighth of the data's size.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
-    let mut writer = Writer::begin(out)?;
+    let mut writer = Writer::begin(out, space.begin_async().era())?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }
@@ -136,10 +137,11 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
         copied
     })?;
     let mut merger = Merger::default();
-    for blocks in transcript.blocks() {
-        writer.blocks(&merger.pass(blocks?))?;
+    let mut walk = Walk::new(transcript.books);
+    while let Some(blocks) = block_on(walk.next(&mut transcript))? {
+        writer.blocks(&transcript.with_eras(&merger.pass(blocks)))?;
     }
-    writer.blocks(&merger.rest())?;
+    writer.blocks(&transcript.with_eras(&merger.rest()))?;
     let roots = transcript.roots()?;
     transcript.paper.check()?;
     Ok(writer.end(&roots)?)

@@ -58,8 +58,8 @@ impl Backup {
             let pages = match part {
                 Part::Pages(pages) => pages,
                 Part::Blocks(blocks) => {
-                    data_end =
-                        data_end.max(blocks.last().map_or(0, |block| block.end.next_multiple_of(RUN_BYTES)));
+                    data_end = data_end
+                        .max(blocks.last().map_or(0, |(block, _)| block.end.next_multiple_of(RUN_BYTES)));
                     return Ok(());
                 }
             };
@@ -151,6 +151,7 @@ impl Restore {
             Ok(stage.write(section)?)
         })?;
         let Restore { backup, mut scribe } = self;
+        let present_era = space.begin_async().era();
         let done = AtomicU64::new(0);
         let all = backup.summary.data_bytes + backup.summary.changed_bytes;
         let is_wanted =
@@ -193,11 +194,12 @@ impl Restore {
             let mut open_pages = 0;
             let (_, summary) = file::read(BufReader::new(&backup.file), |part| match part {
                 Part::Pages(pages) => send(pages),
-                Part::Blocks(blocks) => blocks.into_iter().try_for_each(|block| {
+                Part::Blocks(blocks) => blocks.into_iter().try_for_each(|(block, era)| {
                     if block.end > backup.data_end {
                         return Err(CHANGED);
                     }
-                    scribe.enter(block)?;
+                    // Programs of level 2 would misread the mark of the new era.
+                    scribe.enter(block, era.min(present_era))?;
                     if scribe.page_count() >= open_pages + BOOK_PAGES_AT_ONCE {
                         sections_of(scribe.finished_pages()).into_iter().try_for_each(&mut send)?;
                         open_pages = scribe.page_count();
@@ -225,13 +227,14 @@ mod tests {
     use crate::backup::file::Writer;
     use crate::backup::stage::RUNS_PER_SECTION;
     use crate::block_on;
+    use crate::heap::books::Era;
 
     /// Two users of one turn stand for two copies of one process.
     #[test]
     fn a_slower_copy_of_a_restore_undoes_nothing() {
         let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
         for pass in 0..2 {
             let page = (Extent::whole(0).into(), &[pass as u8 + 1; PAGE_BYTES][..]);
             writer.pages(pass, [page].into_iter()).unwrap();
@@ -256,7 +259,7 @@ mod tests {
     fn a_narrow_link_never_gets_a_whole_mebibyte_at_once() {
         let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
         let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
         writer.pages(0, pages).unwrap();
         writer.end(&Roots::new()).unwrap();
@@ -314,7 +317,7 @@ mod tests {
         const PAGES: u64 = 256;
         let mut cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
         for pass in 0..4 {
             let first = u64::from(pass) * PAGES;
             let content = |page| if page < first { &[0; PAGE_BYTES][..] } else { &[1; PAGE_BYTES] };
@@ -344,8 +347,8 @@ mod tests {
         let path = cluster.folder().join("backup");
         let run = RUN_BYTES;
         let blocks = vec![0..3 * run, 2 * run..10 * run, 3 * run..3 * run + 16, 10 * run..10 * run + 16];
-        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
-        writer.blocks(&blocks).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
+        writer.blocks(&Vec::from_iter(blocks.into_iter().map(|block| (block, Era::Old)))).unwrap();
         writer.end(&Roots::new()).unwrap();
         let backup = Backup::check(&path, &|_, _| {}).unwrap();
         let is_salvaged = backup.summary().is_salvaged;

@@ -1,9 +1,12 @@
-//! An array of fixed length, as bytes: the elements one after another, with no header.
+//! An array of fixed length, as bytes: the elements one after another, and then its [seal](super::serial).
 
 use super::handle::{Handle, Kind, invalid};
 use crate::heap::books::PAGE;
-use crate::space::liveness::was_destroyed;
+use crate::space::witnesses::Witness;
 use crate::{Addr, AsyncSection, Result};
+
+/// Beside a longer read, a round trip for the witness alone hardly counts.
+const MAX_SHARED_READ_BYTES: usize = 1 << 20;
 
 /// An array of `len` zeroed elements. Its length costs nothing until the elements are written.
 pub async fn create(section: &mut AsyncSection, element_bytes: usize, len: u64) -> Result<Handle> {
@@ -22,32 +25,51 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
     Ok(array.unit(start, element_bytes))
 }
 
-/// Fails if the array was destroyed. A writing try that uses many arrays may fail when it ends instead.
-pub async fn expect_live(section: &mut AsyncSection, array: &Handle) -> Result<()> {
-    let is_freed = section.finds_freed(array.addr(), len_in_bytes(array)).await?;
-    if is_freed { Err(was_destroyed(array.addr())) } else { Ok(()) }
+/// Fails if the array was destroyed. A try that uses many arrays may fail later instead, but before it is believed.
+///
+/// `next` is what the caller will probably read. If that is short, it shares any round trip.
+pub async fn expect_live(
+    section: &mut AsyncSection,
+    array: &Handle,
+    next: Option<(Addr, usize)>,
+) -> Result<()> {
+    let next = next.filter(|&(_, len)| len as u64 <= PAGE);
+    section.ask_or_postpone(witness(array), next.as_slice()).await
 }
 
-fn len_in_bytes(array: &Handle) -> u64 {
-    array.count.saturating_mul(array.value_bytes.into())
-}
-
-/// Whether these bytes, just read from the array, make [`expect_live`] needless. A destroyed array is all zero.
 #[inline]
-pub(super) fn is_shown_live(section: &mut AsyncSection, array: &Handle, bytes: &[u8]) -> bool {
-    let is_live = bytes.iter().any(|&byte| byte != 0);
-    if is_live {
-        section.note_live(array.addr());
+pub(super) fn witness(array: &Handle) -> Witness {
+    array.witness(array.value_bytes as usize)
+}
+
+/// Reads elements that have been located.
+pub(super) async fn read(
+    section: &mut AsyncSection,
+    array: &Handle,
+    addr: Addr,
+    into: &mut [u8],
+) -> Result<()> {
+    if section.read_at_hand(addr, into)? {
+        return expect_live(section, array, None).await;
     }
-    is_live
+    if !section.has_heard(witness(array)) && into.len() <= MAX_SHARED_READ_BYTES {
+        section.prefetch_with(witness(array), &[(addr, into.len())]).await?;
+    }
+    section.ask_witness(witness(array)).await?;
+    section.read(addr, into).await
 }
 
 /// Frees the elements, and returns the length of their block. No copy of the handle may be used afterwards.
 pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> {
     array.expect(Kind::Array)?;
+    section.ask_postponed().await?;
+    if let Some(seal) = witness(array).seal {
+        let heaps_entry = Witness { collection: array.addr(), seal: None };
+        section.prefetch_with(heaps_entry, &[(seal.addr, size_of::<u64>())]).await?;
+    }
+    section.ask_witness(witness(array)).await?;
     // Freeing zeroes only blocks of a page or more.
-    if let len @ 1..PAGE = len_in_bytes(array) {
-        expect_live(section, array).await?;
+    if let len @ 1..PAGE = array.block_bytes(array.value_bytes as usize) {
         section.write(array.addr(), &vec![0; len as usize])?;
     }
     section.free_and_measure(array.addr()).await

@@ -2,18 +2,36 @@
 //!
 //! A block is fetched whole, in one round trip, and only the lines that changed are written back.
 
-use super::handle::damaged;
+use std::ops::Range;
+
+use super::handle::{Handle, damaged};
 use crate::{Addr, AsyncSection, Result};
 
-pub(super) const HEADER_BYTES: usize = size_of::<Header>();
+pub(super) const HEADER_BYTES: usize = 16;
+/// Where a header has [`Header::table`]. Six bytes hold any address.
+pub(super) const TABLE: Range<usize> = 8..14;
 
-crate::plain! {
-    pub(super) struct Header {
-        pub count: u32,
-        /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
-        pub height: u32,
-        /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet).
-        pub table: u64,
+#[derive(Default)]
+pub(super) struct Header {
+    pub count: u8,
+    /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
+    pub height: u32,
+    /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet).
+    pub table: u64,
+    /// In a first block: see [`super::serial`]. It has the bytes that were always zero before level 3.
+    pub serial: u64,
+}
+
+impl Header {
+    pub fn parse(block: &[u8]) -> Header {
+        let [low, high]: [u64; 2] = bytemuck::pod_read_unaligned(&block[..HEADER_BYTES]);
+        let serial = u64::from(low as u32 >> 8) | high >> 48 << 24;
+        Header { count: low as u8, height: (low >> 32) as u32, table: high % (1 << 48), serial }
+    }
+
+    pub fn to_bytes(&self) -> [u8; HEADER_BYTES] {
+        let low = u64::from(self.count) | (self.serial % (1 << 24)) << 8 | u64::from(self.height) << 32;
+        bytemuck::cast([low, self.table | self.serial >> 24 << 48])
     }
 }
 
@@ -22,6 +40,7 @@ pub(super) struct Block {
     pub addr: Addr,
     pub height: u32,
     pub table: u64,
+    serial: u64,
     entry_bytes: usize,
     entries: Vec<u8>,
     /// The whole block as the section sees it.
@@ -31,7 +50,15 @@ pub(super) struct Block {
 impl Block {
     /// A block in memory that was just allocated, and so is zero.
     pub fn fresh(addr: Addr, block_bytes: usize, entry_bytes: usize) -> Block {
-        Block { addr, height: 0, table: 0, entry_bytes, entries: Vec::new(), stored: vec![0; block_bytes] }
+        Block {
+            addr,
+            height: 0,
+            table: 0,
+            serial: 0,
+            entry_bytes,
+            entries: Vec::new(),
+            stored: vec![0; block_bytes],
+        }
     }
 
     pub async fn load(
@@ -42,20 +69,29 @@ impl Block {
     ) -> Result<Block> {
         let mut stored = vec![0; block_bytes];
         section.read(addr, &mut stored).await?;
+        if Header::parse(&stored).serial != 0 {
+            return Err(damaged(addr, "has a serial where none belongs"));
+        }
         Block::parse(addr, stored, entry_bytes)
     }
 
-    pub fn parse(addr: Addr, stored: Vec<u8>, entry_bytes: usize) -> Result<Block> {
-        let (header, body) = stored.split_at(HEADER_BYTES);
-        let Header { count, height, table } = bytemuck::pod_read_unaligned(header);
-        let entries = body.get(..count as usize * entry_bytes);
-        let entries = entries.ok_or_else(|| damaged(addr, "counts more entries than fit"))?.to_vec();
-        Ok(Block { addr, height, table, entry_bytes, entries, stored })
+    /// One of `owner`'s first blocks, which must have been [checked](Handle::expect_own).
+    pub fn first(
+        section: &mut AsyncSection,
+        owner: &Handle,
+        addr: Addr,
+        stored: Vec<u8>,
+        entry_bytes: usize,
+    ) -> Result<Block> {
+        let block = Block::parse(addr, stored, entry_bytes)?;
+        Ok(Block { serial: block.serial.max(owner.serial_to_store(section)), ..block })
     }
 
-    /// Room for reading another block of the same form.
-    pub fn into_buffer(self) -> Vec<u8> {
-        self.stored
+    pub fn parse(addr: Addr, stored: Vec<u8>, entry_bytes: usize) -> Result<Block> {
+        let Header { count, height, table, serial } = Header::parse(&stored);
+        let entries = stored[HEADER_BYTES..].get(..usize::from(count) * entry_bytes);
+        let entries = entries.ok_or_else(|| damaged(addr, "counts more entries than fit"))?.to_vec();
+        Ok(Block { addr, height, table, serial, entry_bytes, entries, stored })
     }
 
     /// A new, empty block of the same form, on the same home if possible.
@@ -65,8 +101,9 @@ impl Block {
     }
 
     pub fn store(self, section: &mut AsyncSection) -> Result<()> {
-        let header = Header { count: self.len() as u32, height: self.height, table: self.table };
-        let bytes = [bytemuck::bytes_of(&header), &self.entries].concat();
+        let header =
+            Header { count: self.len() as u8, height: self.height, table: self.table, serial: self.serial };
+        let bytes = [&header.to_bytes(), &self.entries[..]].concat();
         section.write_changes(self.addr, &self.stored[..bytes.len()], &bytes)
     }
 
@@ -76,11 +113,6 @@ impl Block {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
-    }
-
-    /// Whether it was never written to, or has been freed.
-    pub fn is_blank(&self) -> bool {
-        self.stored.iter().all(|&byte| byte == 0)
     }
 
     pub fn overflows(&self) -> bool {

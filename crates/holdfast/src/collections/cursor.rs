@@ -7,7 +7,7 @@
 use super::block::Block;
 use super::handle::{Handle, Kind, damaged, invalid};
 use super::key;
-use super::map::{FANOUT, MAX_DEPTH, MIN_BUCKET_ENTRIES, Table, bucket_bytes, walk};
+use super::map::{FANOUT, MAX_DEPTH, MIN_BUCKET_ENTRIES, Table, bucket_bytes, expect_live, walk};
 use crate::{AsyncSection, Result};
 
 /// The most buckets of the first table that one round trip fetches.
@@ -100,8 +100,8 @@ pub async fn scan(
         };
         waiting.extend(read(section, table, places).await?.into_iter().rev());
     }
-    if entries.is_empty() {
-        map.expect_live(section).await?;
+    if from.is_at_end() {
+        expect_live(section, map).await?;
     }
     let next = match waiting.last() {
         Some(next) => next.place,

@@ -3,8 +3,9 @@
 //! A handle never changes, and says all that an operation needs in order to find its first block. So no
 //! operation spends a round trip on a header, and no header is there for everybody to conflict on.
 
+use super::serial;
+use crate::heap::books::{Era, PAGE};
 use crate::space::OneCall;
-use crate::space::liveness::was_destroyed;
 use crate::{Addr, AsyncSection, Error, Result};
 
 /// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
@@ -19,6 +20,12 @@ const LAYOUT_VERSION: u32 = 2;
 const UNSALTED_VERSION: u32 = 1;
 /// That of a map which frees its empty tables. Release 0.2.0 refuses it.
 const SHRINKING_VERSION: u32 = 3;
+/// That of any collection with a [serial](serial). Release 0.3.0 refuses it.
+const SERIAL_VERSION: u32 = 4;
+/// The rest of `kind` and of `version` hold the serial's high and low bits.
+const KIND_BITS: u32 = 16;
+const VERSION_BITS: u32 = 8;
+const LOW_SERIAL_BITS: u32 = 32 - VERSION_BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -38,7 +45,8 @@ crate::plain! {
         pub(super) addr: u64,
         /// An array's elements, a map's first buckets or a queue's shards.
         pub(super) count: u64,
-        pub(super) kind: u32,
+        kind: u32,
+        /// In an array with a serial: see [`Handle::units`].
         pub(super) key_bytes: u32,
         pub(super) value_bytes: u32,
         version: u32,
@@ -54,15 +62,53 @@ impl Handle {
         Ok(Handle { addr: 0, count, kind: kind as u32, key_bytes, value_bytes, version: LAYOUT_VERSION })
     }
 
-    /// Gives it `count` zeroed units, which is an empty collection of every kind.
-    pub(super) async fn allocate(self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
-        let bytes = usize::try_from(self.count).ok().and_then(|count| count.checked_mul(unit_bytes));
+    /// Gives it `count` empty units and, from level 3 on, a serial.
+    pub(super) async fn allocate(mut self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
+        if section.era() == Era::New {
+            let serial = serial::draw();
+            self.kind |= ((serial >> LOW_SERIAL_BITS) as u32) << KIND_BITS;
+            self.version = SERIAL_VERSION | (serial as u32) << VERSION_BITS;
+            if self.is(Kind::Array) {
+                self.key_bytes = self.count.min(PAGE) as u32;
+            }
+        }
+        let bytes = usize::try_from(self.block_bytes(unit_bytes)).ok().filter(|&bytes| bytes < usize::MAX);
         let bytes = bytes.ok_or_else(|| invalid("this collection would be larger than any space"))?;
-        Ok(Handle { addr: section.alloc(bytes.max(1), Addr(0)).await?.0, ..self })
+        self.addr = section.alloc(bytes.max(1), Addr(0)).await?.0;
+        self.mark(section, unit_bytes).map(|()| self)
+    }
+
+    #[inline]
+    pub(super) fn is(&self, kind: Kind) -> bool {
+        self.kind as u16 == kind as u16
+    }
+
+    #[inline]
+    fn version(&self) -> u32 {
+        self.version % (1 << VERSION_BITS)
+    }
+
+    #[inline]
+    pub(super) fn serial(&self) -> Option<u64> {
+        let serial =
+            u64::from(self.kind >> KIND_BITS) << LOW_SERIAL_BITS | u64::from(self.version >> VERSION_BITS);
+        (self.version() == SERIAL_VERSION).then_some(serial)
+    }
+
+    /// How many units it was allocated with. To align a small array, C++ creates a page of elements and then lowers the count.
+    #[inline]
+    pub(super) fn units(&self) -> u64 {
+        if self.is(Kind::Array) { self.count.max(self.key_bytes.into()) } else { self.count }
+    }
+
+    /// The shard of this queue that begins there.
+    pub(super) fn shard_at(self, front: Addr) -> Handle {
+        let kind = self.kind >> KIND_BITS << KIND_BITS | Kind::Shard as u32;
+        Handle { addr: front.0, count: 1, kind, ..self }
     }
 
     pub(super) fn is_salted(&self) -> bool {
-        self.version != UNSALTED_VERSION
+        self.version() != UNSALTED_VERSION
     }
 
     pub(super) fn shrinking(self) -> Handle {
@@ -70,11 +116,11 @@ impl Handle {
     }
 
     pub(super) fn shrinks(&self) -> bool {
-        self.version == SHRINKING_VERSION
+        self.version() >= SHRINKING_VERSION
     }
 
     pub(super) fn has_string_keys(&self) -> bool {
-        self.kind == Kind::StringMap as u32 && self.key_bytes as usize == STORED_STRING_BYTES
+        self.is(Kind::StringMap) && self.key_bytes as usize == STORED_STRING_BYTES
     }
 
     /// Where its first allocation starts.
@@ -90,14 +136,15 @@ impl Handle {
     /// Handles are stored in the space, so they are input: check one before computing with it.
     #[inline]
     pub(super) fn expect(&self, kind: Kind) -> Result<()> {
-        let right_kind = self.kind == kind as u32
-            || (kind == Kind::Queue && self.kind == Kind::Shard as u32)
+        let right_kind = self.is(kind)
+            || (kind == Kind::Queue && self.is(Kind::Shard))
             || (kind == Kind::Map && self.has_string_keys());
-        if !right_kind || !matches!(self.version, UNSALTED_VERSION..=SHRINKING_VERSION) {
+        if !right_kind || !matches!(self.version(), UNSALTED_VERSION..=SERIAL_VERSION) {
             return Err(invalid(format!(
-                "this handle (kind {}, layout {}) names no {kind:?} of layout {LAYOUT_VERSION}: \
+                "this handle (kind {}, layout {}) names no {kind:?} of layout {SERIAL_VERSION} or earlier: \
                  use the handle that creating the collection returned",
-                self.kind, self.version
+                self.kind as u16,
+                self.version()
             )));
         }
         let oversized = self.key_bytes.max(self.value_bytes) as usize > MAX_ITEM_BYTES;
@@ -110,25 +157,17 @@ impl Handle {
         Ok(())
     }
 
-    /// Fails if the collection was destroyed. Freed pages read as zeros, and so like an empty collection.
-    pub async fn expect_live(&self, section: &mut AsyncSection) -> Result<()> {
-        // Boxed, so that the rare path does not make every operation's future larger.
-        if Box::pin(section.is_allocated(self.addr())).await? {
-            return Ok(());
-        }
-        Err(was_destroyed(self.addr()))
-    }
-
     /// Checks the sizes that the caller has in mind against those that the collection was created with.
     #[inline]
     pub fn expect_sizes(&self, key_bytes: usize, value_bytes: usize) -> Result<()> {
-        if (key_bytes, value_bytes) == (self.key_bytes as usize, self.value_bytes as usize) {
+        let own_key_bytes = if self.is(Kind::Array) { 0 } else { self.key_bytes };
+        if (key_bytes, value_bytes) == (own_key_bytes as usize, self.value_bytes as usize) {
             return Ok(());
         }
         Err(invalid(format!(
             "this collection has keys of {} bytes and values of {}, not {key_bytes} and {value_bytes}: \
              use the types that it was created with",
-            self.key_bytes, self.value_bytes
+            own_key_bytes, self.value_bytes
         )))
     }
 

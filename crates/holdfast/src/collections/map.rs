@@ -122,10 +122,9 @@ async fn prefetch_buckets(section: &mut AsyncSection, map: &Handle, keys: &[&[u8
             Vec::from_iter(searches.iter().map(|(table, key)| (table.bucket_of(key), bucket_bytes(map))));
         buckets.sort_unstable();
         buckets.dedup();
-        section.prefetch(&buckets).await?;
+        map.prefetch(section, &buckets).await?;
         for (table, key) in std::mem::take(&mut searches) {
-            let bucket =
-                Block::load(section, table.bucket_of(&key), bucket_bytes(map), map.entry_bytes()).await?;
+            let bucket = table.load(section, table.bucket_of(&key)).await?;
             searches.extend((bucket.table != 0).then(|| (table.behind(&bucket), key)));
         }
         if searches.is_empty() {
@@ -161,8 +160,8 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
 /// Frees the tables behind these buckets, from the last, as far as they are empty.
 async fn free_empty_tables(section: &mut AsyncSection, map: &Handle, above: &[Addr]) -> Result<()> {
     let bytes = bucket_bytes(map);
-    for &addr in above.iter().rev() {
-        let mut parent = Block::load(section, addr, bytes, map.entry_bytes()).await?;
+    for (depth, &addr) in above.iter().enumerate().rev() {
+        let mut parent = load_bucket(section, map, addr, depth as u64).await?;
         // Only the buckets that are then read can conflict.
         section.prefetch(&[(Addr(parent.table), FANOUT as usize * bytes)]).await?;
         for start in (parent.table..).step_by(bytes).take(FANOUT as usize) {
@@ -198,9 +197,6 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
             }
         }
         if tables.is_empty() {
-            if contents.entries.is_empty() {
-                map.expect_live(section).await?;
-            }
             return Ok(contents);
         }
     }
@@ -210,6 +206,27 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
 /// Frees every table. It reads the whole map, so it conflicts with any section that changes it.
 pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
     walk(section, map).await?.free(section).await
+}
+
+/// Fails if the map was destroyed.
+pub(super) async fn expect_live(section: &mut AsyncSection, map: &Handle) -> Result<()> {
+    map.expect(Kind::Map)?;
+    load_bucket(section, map, map.addr(), 0).await.map(drop)
+}
+
+/// At depth 0, `map` must be the map's own handle.
+async fn load_bucket(section: &mut AsyncSection, map: &Handle, addr: Addr, depth: u64) -> Result<Block> {
+    if depth > 0 {
+        return Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await;
+    }
+    let mut stored = vec![0; bucket_bytes(map)];
+    if map.leans_on_heap(section) {
+        // Boxed, so that the rare path does not make every operation's future larger.
+        Box::pin(map.prefetch(section, &[(addr, stored.len())])).await?;
+    }
+    section.read(addr, &mut stored).await?;
+    map.expect_own(section, &stored, stored.len()).await?;
+    Block::first(section, map, addr, stored, map.entry_bytes())
 }
 
 /// The bucket where a key is, or would go.
@@ -225,22 +242,15 @@ async fn find(section: &mut AsyncSection, map: &Handle, key: &[u8], value_bytes:
     map.expect(Kind::Map)?;
     let identity = key::identity(map, key, value_bytes)?;
     let mut table = Table::first(map);
-    let mut stored = vec![0; bucket_bytes(map)];
     let mut above = SmallVec::new();
     for _ in 0..MAX_DEPTH {
-        let addr = table.bucket_of(&identity);
-        section.read(addr, &mut stored).await?;
-        let bucket = Block::parse(addr, stored, map.entry_bytes())?;
-        if bucket.is_blank() && table.depth == 0 {
-            map.expect_live(section).await?;
-        }
+        let bucket = table.load(section, table.bucket_of(&identity)).await?;
         if bucket.table == 0 {
             let index = bucket.entries().position(|entry| entry.starts_with(&identity));
             return Ok(Place { bucket, table, index, above });
         }
-        above.push(addr);
+        above.push(bucket.addr);
         table = table.behind(&bucket);
-        stored = bucket.into_buffer();
     }
     Err(damaged(map.addr(), "leads into a cycle"))
 }
@@ -303,11 +313,15 @@ impl Table {
         (self.buckets.addr(), (self.buckets.count as usize).saturating_mul(bucket_bytes(&self.buckets)))
     }
 
+    async fn load(&self, section: &mut AsyncSection, bucket: Addr) -> Result<Block> {
+        load_bucket(section, &self.buckets, bucket, self.depth).await
+    }
+
     /// Reads a bucket, and checks that its keys belong there.
     pub(super) async fn load_checked(&self, section: &mut AsyncSection, index: u64) -> Result<Block> {
         let map = &self.buckets;
         let addr = map.unit(index, bucket_bytes(map));
-        let bucket = Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await?;
+        let bucket = self.load(section, addr).await?;
         if bucket.entries().any(|entry| self.index_of(key::identity_in(map, entry)) != index) {
             return Err(damaged(addr, "holds a key that belongs elsewhere"));
         }

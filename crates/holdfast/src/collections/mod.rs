@@ -24,6 +24,7 @@ mod key;
 mod map;
 mod queue;
 mod quiet;
+mod serial;
 mod shard;
 mod typed;
 
@@ -33,6 +34,25 @@ pub use typed::{Array, Map, Queue, ShardedQueue, StringMap};
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
 pub mod raw {
     pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, STRING_KEYS, whole};
+
+    use super::handle::Kind;
+    use crate::space::witnesses::was_destroyed;
+    use crate::{AsyncSection, Result};
+
+    /// Whether this collection, of any kind, has not been destroyed.
+    pub async fn is_live(section: &mut AsyncSection, handle: &Handle) -> Result<bool> {
+        let asked = if handle.is(Kind::Array) {
+            section.ask_witness(super::array::witness(handle)).await
+        } else if handle.is(Kind::Queue) || handle.is(Kind::Shard) {
+            super::queue::expect_live(section, handle).await
+        } else {
+            super::map::expect_live(section, handle).await
+        };
+        match asked {
+            Err(error) if error == was_destroyed(handle.addr()) => Ok(false),
+            asked => asked.map(|()| true),
+        }
+    }
 
     /// An array whose elements are bytes of one size.
     pub mod array {

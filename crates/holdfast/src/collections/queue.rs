@@ -42,7 +42,7 @@ pub async fn push(section: &mut AsyncSection, queue: &Handle, priority: u64, val
     let (mut shard, first) = (Shard::of(queue, index), Shard::of(queue, 0));
     // A try that has lost may have lost at the first shard, which is then too few.
     if index > 0 && section.tries() == 1 {
-        section.prefetch(&[(shard.front, 2 * shard.block_bytes)]).await?;
+        queue.prefetch(section, &[(shard.front, 2 * shard.block_bytes)]).await?;
         if seems_and_is_quiet(section, queue, shard).await? && first.front_len(section).await? < QUIET_ENTRIES
         {
             shard = first;
@@ -162,11 +162,13 @@ async fn search(section: &mut AsyncSection, queue: &Handle, may_quieten: bool) -
             Finding::Entry(_) | Finding::Change | Finding::Failure => {}
         }
     }
-    let found = scan(section, queue, queue.count).await?;
-    if found.is_none() {
-        Shard::of(queue, 0).expect_live(section).await?;
-    }
-    Ok(found)
+    scan(section, queue, queue.count).await
+}
+
+/// Fails if the queue was destroyed.
+pub(super) async fn expect_live(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
+    check(queue)?;
+    Shard::of(queue, 0).front_len(section).await.map(drop)
 }
 
 /// Looks for an entry in so many shards in a row, from a random one on.
@@ -201,11 +203,7 @@ pub fn shard(queue: &Handle, index: u64) -> Result<Handle> {
     if index >= queue.count {
         return Err(invalid(format!("there is no shard {index} in a queue of {}", queue.count)));
     }
-    let mut shard = *queue;
-    shard.addr = Shard::of(queue, index).front.0;
-    shard.count = 1;
-    shard.kind = Kind::Shard as u32;
-    Ok(shard)
+    Ok(queue.shard_at(Shard::of(queue, index).front))
 }
 
 /// Every shard's front and root.
@@ -243,7 +241,7 @@ pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents
     check(queue)?;
     section.time_each_step();
     let mut contents = Contents::default();
-    contents.allocations.extend((queue.kind == Kind::Queue as u32).then(|| queue.addr()));
+    contents.allocations.extend(queue.is(Kind::Queue).then(|| queue.addr()));
     section.prefetch(&[range(queue)?]).await?;
     for index in 0..queue.count {
         Shard::of(queue, index).walk(section, &mut contents).await?;
@@ -253,7 +251,7 @@ pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents
 
 /// Frees every shard, with any entries that are left. One shard's handle alone is refused.
 pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
-    if queue.kind == Kind::Shard as u32 {
+    if queue.is(Kind::Shard) {
         return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));
     }
     let contents = walk(section, queue).await?;
@@ -265,7 +263,9 @@ pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
 
 async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]) -> Result<Option<u64>> {
     let shards = indexes.iter().map(|&index| Shard::of(queue, index));
-    section.prefetch(&shards.map(|shard| (shard.front, shard.block_bytes)).collect::<Vec<_>>()).await?;
+    queue
+        .prefetch(section, &shards.map(|shard| (shard.front, shard.block_bytes)).collect::<Vec<_>>())
+        .await?;
     let mut heads = Vec::new();
     for &index in indexes {
         heads.extend(Shard::of(queue, index).glance(section).await?.map(|priority| (priority, index)));

@@ -4,26 +4,35 @@
 //! Whoever pushes to a shard with a note ends the quiet, in the same section. So the first shard speaks for all, and a queue
 //! that nobody waits on pays nothing. A worker that is about to sleep makes the queue quiet, in a section of its own.
 
-use std::mem::offset_of;
 use std::time::Duration;
 
-use super::block::{Block, Header};
+use super::block::{Block, TABLE};
 use super::handle::Handle;
 use super::queue::{range, scan};
 use super::shard::Shard;
 use crate::lookouts::Finding;
-use crate::{Addr, AsyncSection, Error, Ptr, Result};
+use crate::{Addr, AsyncSection, Error, Result};
 
 /// In the first shard's front, where the others have their notes.
 const QUIET: u64 = 1;
 const LONGEST_WAIT_FOR_LOOKOUT: Duration = Duration::from_millis(500);
 
-fn note_of(front: Addr) -> Ptr<u64> {
-    Ptr::at(Addr(front.0.wrapping_add(offset_of!(Header, table) as u64)))
+fn place_of_note(front: Addr) -> Addr {
+    Addr(front.0.wrapping_add(TABLE.start as u64))
+}
+
+async fn note_of(section: &mut AsyncSection, front: Addr) -> Result<u64> {
+    let mut note = [0; 8];
+    section.read(place_of_note(front), &mut note[..TABLE.len()]).await?;
+    Ok(u64::from_le_bytes(note))
+}
+
+fn set_note(section: &mut AsyncSection, front: Addr, note: u64) -> Result<()> {
+    section.write(place_of_note(front), &note.to_le_bytes()[..TABLE.len()])
 }
 
 pub(super) async fn is_quiet(section: &mut AsyncSection, queue: &Handle) -> Result<bool> {
-    Ok(section.load(note_of(queue.addr())).await? == QUIET)
+    Ok(note_of(section, queue.addr()).await? == QUIET)
 }
 
 /// Like [`is_quiet`], but reads nothing if a glance at this shard, which has been prefetched, speaks against it.
@@ -33,16 +42,16 @@ pub(super) async fn seems_and_is_quiet(
     shard: Shard,
 ) -> Result<bool> {
     let mut note = [0; 8];
-    section.glance(note_of(shard.front).addr(), &mut note).await?;
+    section.glance(place_of_note(shard.front), &mut note[..TABLE.len()]).await?;
     Ok(note != [0; 8] && is_quiet(section, queue).await?)
 }
 
 /// An entry is about to be put in this front.
 pub(super) async fn disturb(section: &mut AsyncSection, front: &mut Block) -> Result<()> {
     if front.table > QUIET {
-        let first = note_of(Addr(std::mem::take(&mut front.table)));
-        if section.load(first).await? == QUIET {
-            section.store(first, &0)?;
+        let first = Addr(std::mem::take(&mut front.table));
+        if note_of(section, first).await? == QUIET {
+            set_note(section, first, 0)?;
         }
     }
     Ok(())
@@ -82,11 +91,11 @@ async fn make_quiet(worker: &mut AsyncSection, queue: &Handle) -> Result<Finding
     }
     worker.attempt.catch_up().await.map_err(|failure| worker.explain(failure))?;
     for index in 1..queue.count {
-        let note = note_of(Shard::of(queue, index).front);
-        if section.load(note).await? != addr.0 {
-            section.store(note, &addr.0)?;
+        let front = Shard::of(queue, index).front;
+        if note_of(section, front).await? != addr.0 {
+            set_note(section, front, addr.0)?;
         }
     }
-    section.store(note_of(addr), &QUIET)?;
+    set_note(section, addr, QUIET)?;
     section.commit().await.map(|()| Finding::Quiet)
 }

@@ -7,8 +7,11 @@
 //! out it takes over the first leaf: it is empty only if the queue is. Equal priorities leave in the order
 //! in which they came.
 
+use holdfast_wire::space::LINE_BYTES;
+
 use super::block::{Block, HEADER_BYTES, Header};
 use super::handle::{Contents, Handle, Kind, damaged};
+use super::serial::is_blank;
 use crate::heap::books::PAGE;
 use crate::{Addr, AsyncSection, Ptr, Result};
 
@@ -45,10 +48,10 @@ impl Shard {
 
     /// Freeing a queue of less than a page leaves its bytes as they are. A larger one turns to zeros.
     fn outlasts_free(self) -> bool {
-        self.queue.kind == Kind::Queue as u32 && self.queue.count * 2 * (self.block_bytes as u64) < PAGE
+        self.queue.is(Kind::Queue) && self.queue.count * 2 * (self.block_bytes as u64) < PAGE
     }
 
-    /// Leaves counts that no operation accepts.
+    /// Leaves headers that no operation accepts.
     pub fn mark_destroyed(self, section: &mut AsyncSection) -> Result<()> {
         if self.outlasts_free() {
             section.store(Ptr::at(self.front), &u32::MAX)?;
@@ -57,27 +60,36 @@ impl Shard {
         Ok(())
     }
 
-    /// For a shard that seems empty. Of the shard itself, it reads only the line that said so.
-    pub async fn expect_live(self, section: &mut AsyncSection) -> Result<()> {
-        if !self.outlasts_free() && section.load(Ptr::<[u64; 8]>::at(self.front)).await? == [0; 8] {
-            self.queue.expect_live(section).await?;
+    /// Fails unless the front or the root that begins with this line is this queue's.
+    async fn expect_own(self, section: &mut AsyncSection, addr: Addr, line: &[u8]) -> Result<()> {
+        // Whoever finds the root empty goes on to the front. And before level 3, the heap would add nothing to
+        // `mark_destroyed` but conflicts with the queue's neighbours.
+        let is_old_and_small = self.queue.serial_to_store(section) == 0 && self.outlasts_free();
+        if is_blank(line) && (addr == self.root() || is_old_and_small) {
+            return Ok(());
         }
-        Ok(())
+        self.queue.expect_own(section, line, self.block_bytes).await
     }
 
     /// What the next entry's priority was when the front was prefetched. It can cause no conflict.
     pub async fn glance(self, section: &mut AsyncSection) -> Result<Option<u64>> {
         let mut stored = vec![0; self.block_bytes];
         section.glance(self.front, &mut stored).await?;
-        Ok(Block::parse(self.front, stored, self.entry_bytes)?.entries().next_back().map(priority_of))
+        // What makes no sense is refused once it is read.
+        let front = Block::parse(self.front, stored, self.entry_bytes).ok();
+        Ok(front.and_then(|front| front.entries().next_back().map(priority_of)))
     }
 
     pub async fn is_empty(self, section: &mut AsyncSection) -> Result<bool> {
         Ok(self.front_len(section).await? == 0)
     }
 
+    /// Of the shard, it reads only the first line.
     pub async fn front_len(self, section: &mut AsyncSection) -> Result<u32> {
-        Ok(section.load(Ptr::<Header>::at(self.front)).await?.count)
+        let mut line = [0; LINE_BYTES];
+        section.read(self.front, &mut line).await?;
+        self.expect_own(section, self.front, &line).await?;
+        Ok(Header::parse(&line).count.into())
     }
 
     pub async fn peek(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
@@ -104,7 +116,7 @@ impl Shard {
 
     pub async fn push(self, section: &mut AsyncSection, priority: u64, value: &[u8]) -> Result<()> {
         // The front comes along with the root, in case the entry belongs there.
-        section.prefetch(&[(self.front, 2 * self.block_bytes)]).await?;
+        self.queue.prefetch(section, &[(self.front, 2 * self.block_bytes)]).await?;
         let Some((path, addr)) = self.descend(section, Some(priority)).await? else {
             return self.push_front(section, priority, value).await;
         };
@@ -310,16 +322,22 @@ impl Shard {
     }
 
     async fn leaf(self, section: &mut AsyncSection, addr: Addr) -> Result<Block> {
-        let leaf = Block::load(section, addr, self.block_bytes, self.entry_bytes).await?;
-        if leaf.is_empty() && addr == self.front {
-            self.expect_live(section).await?;
+        self.load(section, addr, self.entry_bytes).await
+    }
+
+    async fn load(self, section: &mut AsyncSection, addr: Addr, entry_bytes: usize) -> Result<Block> {
+        if addr != self.front && addr != self.root() {
+            return Block::load(section, addr, self.block_bytes, entry_bytes).await;
         }
-        Ok(leaf)
+        let mut stored = vec![0; self.block_bytes];
+        section.read(addr, &mut stored).await?;
+        self.expect_own(section, addr, &stored).await?;
+        Block::first(section, &self.queue, addr, stored, entry_bytes)
     }
 
     /// Loads the root, or a block below it, which must be of the given height and not empty.
     async fn index(self, section: &mut AsyncSection, addr: Addr, height: Option<u32>) -> Result<Block> {
-        let block = Block::load(section, addr, self.block_bytes, INDEX_ENTRY_BYTES).await?;
+        let block = self.load(section, addr, INDEX_ENTRY_BYTES).await?;
         let sound = match height {
             Some(height) => block.height == height && !block.is_empty(),
             None => block.height <= MAX_HEIGHT,

@@ -112,11 +112,10 @@ impl<T: Plain> Array<T> {
     #[inline]
     pub fn read(&self, section: &mut Section, start: usize, into: &mut [T]) -> Result<()> {
         let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
-        section.read(addr, bytemuck::cast_slice_mut(into))?;
-        if array::is_shown_live(&mut section.0, &self.0, bytemuck::cast_slice(into)) {
-            return Ok(());
+        if section.0.has_heard(array::witness(&self.0)) {
+            return section.read(addr, bytemuck::cast_slice_mut(into));
         }
-        block_on(self.expect_live(section.as_async()))
+        block_on(self.read_async(section.as_async(), start, into))
     }
 
     /// [`get`](Self::get) for an async section.
@@ -133,15 +132,11 @@ impl<T: Plain> Array<T> {
     /// [`read`](Self::read) for an async section.
     pub async fn read_async(&self, section: &mut AsyncSection, start: usize, into: &mut [T]) -> Result<()> {
         let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
-        section.read(addr, bytemuck::cast_slice_mut(into)).await?;
-        if array::is_shown_live(section, &self.0, bytemuck::cast_slice(into)) {
-            return Ok(());
+        let into = bytemuck::cast_slice_mut(into);
+        if section.has_heard(array::witness(&self.0)) {
+            return section.read(addr, into).await;
         }
-        self.expect_live(section).await
-    }
-
-    async fn expect_live(&self, section: &mut AsyncSection) -> Result<()> {
-        whole(section, async |section| array::expect_live(section, &self.0).await).await
+        whole(section, async |section| array::read(section, &self.0, addr, into).await).await
     }
 
     #[inline]
@@ -164,14 +159,14 @@ impl<T: Plain> Array<T> {
         /// Replaces one element.
         fn set | set_async(&self, section, index: usize, value: &T) -> () {
             let ptr = self.at(index)?;
-            array::expect_live(section, &self.0).await?;
+            array::expect_live(section, &self.0, None).await?;
             section.store(ptr, value)
         }
 
         /// Replaces the elements from `start` on.
         fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
             let addr = self.locate(start, from.len())?;
-            array::expect_live(section, &self.0).await?;
+            array::expect_live(section, &self.0, None).await?;
             section.write(addr, bytemuck::cast_slice(from))
         }
 
@@ -181,7 +176,9 @@ impl<T: Plain> Array<T> {
             let (addr, len) = self.range();
             // Fetching its end first refuses a damaged length before that can exhaust this process's memory.
             let last = Addr(addr.0.wrapping_add(len.saturating_sub(1) as u64));
-            section.prefetch(&[(addr, len.min(COPY_STEP_BYTES)), (last, usize::from(len > COPY_STEP_BYTES))]).await?;
+            let ranges = [(addr, len.min(COPY_STEP_BYTES)), (last, usize::from(len > COPY_STEP_BYTES))];
+            section.prefetch_with(array::witness(&self.0), &ranges).await?;
+            section.ask_witness(array::witness(&self.0)).await?;
             let mut elements = bytemuck::try_zeroed_vec::<T>(self.len())
                 .map_err(|()| Error::Invalid("this process has no memory for a copy of the array".into()))?;
             let step = COPY_STEP_BYTES.div_ceil(size_of::<T>().max(1));

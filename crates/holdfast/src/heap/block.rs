@@ -8,7 +8,7 @@ use std::ops::Range;
 use holdfast_wire::space::RUN_BYTES;
 use smallvec::SmallVec;
 
-use super::books::{self, Books, COVERED, COVERED_FIRST, FAN_OUT, Node, PAGE};
+use super::books::{self, Books, COVERED, COVERED_FIRST, Era, FAN_OUT, Node, PAGE};
 use super::memory::{Bytes, Memory, len_of};
 use crate::Result;
 
@@ -89,7 +89,8 @@ impl Block {
         if memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0) {
             return Ok(false);
         }
-        self.record(memory, true)?;
+        let era = memory.era();
+        self.record(memory, Some(era))?;
         // Programs can write to memory that nobody allocated, so what `release` left cannot be trusted.
         match len_of(&self.data) {
             len if len < PAGE => memory.write(self.data.start, &[0; PAGE as usize][..len as usize])?,
@@ -100,15 +101,16 @@ impl Block {
 
     /// Strikes out a block that is in the books, and lets the homes drop its pages.
     pub fn release(&self, memory: &mut impl Memory) -> Result<()> {
-        self.record(memory, false)?;
+        self.record(memory, None)?;
         if len_of(&self.data) >= PAGE {
             memory.zero(self.data.clone())?;
         }
         Ok(())
     }
 
-    pub(super) fn record(&self, memory: &mut impl Memory, taken: bool) -> Result<()> {
-        let books = &self.books;
+    /// Enters the block as one of this era. None strikes it out.
+    pub(super) fn record(&self, memory: &mut impl Memory, era: Option<Era>) -> Result<()> {
+        let (books, taken) = (&self.books, era.is_some());
         let mut put = |offset, mut bytes: Vec<u8>| {
             if !taken {
                 bytes.fill(0);
@@ -120,7 +122,7 @@ impl Block {
         }
         put(
             books.entries(&(self.data.start..self.data.start)).start,
-            books::header(len_of(&self.data)).into_vec(),
+            books::header(len_of(&self.data), era.unwrap_or(Era::Old)).into_vec(),
         )?;
         self.record_in_trees(memory, taken)
     }

@@ -1,7 +1,7 @@
 //! Where the heap's books lie, and what their bytes mean. All zero is an empty heap.
 //!
 //! **Entries.** Each 16-byte granule has a two-byte entry, in the same slot as the granule itself: free, the
-//! start of a block and its length, or the inside of a block. So one line of entries describes a *cell* of
+//! start of a block with its length and its [`Era`], or the inside of a block. So one line of entries describes a *cell* of
 //! 512 bytes.
 //!
 //! **Trees.** Run `r` belongs to *stripe* `r % homes`, in *row* `r / homes`, so a stripe is what one home was
@@ -12,6 +12,7 @@
 //! are marked.
 
 use holdfast_wire::Layout;
+use holdfast_wire::levels::Level;
 use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use smallvec::SmallVec;
@@ -251,14 +252,37 @@ impl Family<'_> {
     }
 }
 
-/// An entry that starts a block. The other bits are its length in granules, or 0 if it is over a run long.
+/// An entry that starts a block. The low bits are its length in granules, or 0 if it is over a run long.
 const START: u16 = 1 << 15;
+/// In such an entry: the block is of [`Era::New`].
+const NEW_ERA: u16 = 1 << 13;
 /// An entry inside a block. In a long block's next few entries, the other bits spell its length in pages.
 const INSIDE: u16 = 1 << 14;
 const DIGIT_BITS: u32 = 14;
 const DIGITS: u32 = 3;
 /// The most that a [`header`] takes.
 pub(crate) const HEADER_BYTES: usize = (1 + DIGITS as usize) * ENTRY_BYTES as usize;
+
+/// When a block was allocated. A collection that has no serial is refused in a block of the new era, since none is made there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Era {
+    /// By a try that did not know of level 3.
+    Old,
+    New,
+}
+
+impl Era {
+    /// That of what is allocated once a cluster requires this level.
+    pub fn at(level: Level) -> Era {
+        if level >= Level::THIRD { Era::New } else { Era::Old }
+    }
+
+    /// That of the block that starts with these entries, if one does.
+    pub fn of(entries: &[u8]) -> Option<Era> {
+        let entry = each_entry(entries).next().filter(|&entry| is_start(entry))?;
+        Some(if entry & NEW_ERA == 0 { Era::Old } else { Era::New })
+    }
+}
 
 pub(super) fn each_entry(entries: &[u8]) -> impl DoubleEndedIterator<Item = u16> + ExactSizeIterator {
     entries.chunks_exact(2).map(|pair| u16::from_le_bytes([pair[0], pair[1]]))
@@ -277,18 +301,19 @@ pub(crate) fn fill_inside(entries: &mut [u8]) {
 }
 
 /// A block's first entries.
-pub(crate) fn header(len: u64) -> SmallVec<[u8; HEADER_BYTES]> {
+pub(crate) fn header(len: u64, era: Era) -> SmallVec<[u8; HEADER_BYTES]> {
+    let start = if era == Era::New { START | NEW_ERA } else { START };
     if len <= RUN_BYTES {
-        return SmallVec::from_slice(&(START | (len / GRANULE) as u16).to_le_bytes());
+        return SmallVec::from_slice(&(start | (len / GRANULE) as u16).to_le_bytes());
     }
     let digits = (0..DIGITS).map(|nth| INSIDE | ((len / PAGE) >> (nth * DIGIT_BITS)) as u16 & (INSIDE - 1));
-    std::iter::once(START).chain(digits).flat_map(u16::to_le_bytes).collect()
+    std::iter::once(start).chain(digits).flat_map(u16::to_le_bytes).collect()
 }
 
 /// The length of the block that starts with these entries, if one does.
 pub(crate) fn block_len(entries: &[u8]) -> Option<u64> {
     let mut entries = each_entry(entries);
-    let granules = entries.next().filter(|&entry| is_start(entry))? & !START;
+    let granules = entries.next().filter(|&entry| is_start(entry))? & !(START | NEW_ERA);
     if granules != 0 {
         return Some(u64::from(granules) * GRANULE);
     }

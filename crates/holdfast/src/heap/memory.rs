@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::books::Era;
 use crate::{Error, Result};
 
 /// Some bytes, by protocol offset.
@@ -22,6 +23,11 @@ pub(crate) trait Memory {
     fn add(&mut self, offset: u64, delta: i64) -> Result<()>;
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
+
+    /// That of all the blocks that the try allocates.
+    fn era(&mut self) -> Era {
+        Era::New
+    }
 
     /// Like `prefetch`, but gives up and says so if that takes long. Memory that never waits need do nothing.
     async fn prefetch_briefly(&mut self, _ranges: &[Bytes]) -> Result<bool> {

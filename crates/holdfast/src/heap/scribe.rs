@@ -4,7 +4,7 @@ use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
 use super::block::Block;
-use super::books::{self, Books, ENTRY_BYTES, GRANULE, Node, PAGE};
+use super::books::{self, Books, ENTRY_BYTES, Era, GRANULE, Node, PAGE};
 use super::memory::{Bytes, Memory, len_of};
 use super::roots;
 use super::transcript::{Roots, Sheets, Transcript};
@@ -37,21 +37,21 @@ impl Scribe {
     }
 
     /// The block must lie within the space, and after all before it.
-    pub fn enter(&mut self, data: Bytes) -> Result<()> {
+    pub fn enter(&mut self, data: Bytes, era: Era) -> Result<()> {
         let run = (data.end - 1) / RUN_BYTES * RUN_BYTES;
         if run != self.run {
             self.enter_short_blocks()?;
             self.run = run;
         }
         if data.start < run || len_of(&data) == RUN_BYTES {
-            return Block::new(self.transcript.books, data).record(&mut self.transcript, true);
+            return Block::new(self.transcript.books, data).record(&mut self.transcript, Some(era));
         }
         self.span = if self.span.is_empty() { data.start } else { self.span.start }..data.end;
         let [from, to] =
             [data.start, data.end].map(|at| ((at - self.span.start) / GRANULE * ENTRY_BYTES) as usize);
         self.entries.resize(to, 0);
         books::fill_inside(&mut self.entries[from..]);
-        let header = books::header(len_of(&data));
+        let header = books::header(len_of(&data), era);
         self.entries[from..][..header.len()].copy_from_slice(&header);
         self.used_bytes += len_of(&data);
         Ok(())

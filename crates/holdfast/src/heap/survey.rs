@@ -8,7 +8,8 @@ use std::cmp::max_by_key;
 use holdfast_wire::space::RUN_BYTES;
 
 use super::books::{
-    self, Books, CELL, COVERED_FIRST, ENTRY_BYTES, FAMILY_BYTES, FAN_OUT, Family, GRANULE, Node, each_entry,
+    self, Books, CELL, COVERED_FIRST, ENTRY_BYTES, Era, FAMILY_BYTES, FAN_OUT, Family, GRANULE, Node,
+    each_entry,
 };
 use super::memory::{Bytes, Memory, Sight, len_of};
 use crate::Result;
@@ -289,7 +290,7 @@ pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec
 }
 
 /// The live blocks in address order, some at a time.
-pub(super) struct Walk {
+pub(crate) struct Walk {
     books: Books,
     /// The stretches of runs in use that are still ahead, the lowest last.
     ahead: Option<Vec<Bytes>>,
@@ -346,6 +347,12 @@ async fn runs_in_use(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes
 pub(crate) async fn block_from(books: Books, memory: &mut impl Memory, start: u64) -> Result<Option<Bytes>> {
     let Some(header) = header_of(books, start) else { return Ok(None) };
     Ok(books::block_len(&memory.read(&[header]).await?).map(|len| start..start + len))
+}
+
+/// Likewise its era.
+pub(crate) async fn era_from(books: Books, memory: &mut impl Memory, start: u64) -> Result<Option<Era>> {
+    let Some(header) = header_of(books, start) else { return Ok(None) };
+    Ok(Era::of(&memory.read(&[header]).await?))
 }
 
 /// Where the first entries of a block at `start` would be.

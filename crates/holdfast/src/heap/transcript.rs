@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, RUN_BYTES};
 
-use super::books::{Books, PAGE};
+use super::books::{self, Books, Era, PAGE};
 use super::memory::{Bytes, Memory, len_of, word};
 use super::roots::{self, RootValue};
-use super::survey::Walk;
 use crate::{Result, block_on};
 
 pub(crate) type Roots = Vec<(Vec<u8>, RootValue)>;
@@ -48,10 +47,20 @@ pub(crate) struct Transcript<P> {
 }
 
 impl<P: Paper> Transcript<P> {
-    /// Some at a time, in address order. A salvage's may overlap.
-    pub fn blocks(&mut self) -> impl Iterator<Item = Result<Vec<Bytes>>> {
-        let mut walk = Walk::new(self.books);
-        std::iter::from_fn(move || block_on(walk.next(self)).transpose())
+    /// Gives each of these blocks, which are in address order, its era. One that a [`Merger`] has made may hold old ones.
+    pub fn with_eras(&mut self, blocks: &[Bytes]) -> Vec<(Bytes, Era)> {
+        let mut dated = Vec::new();
+        for blocks in blocks.chunk_by(|a, b| a.start / RUN_BYTES == b.start / RUN_BYTES) {
+            let first = blocks[0].start;
+            let range = self.books.entries(&(first..(first + 1).next_multiple_of(RUN_BYTES)));
+            let entries = self.copy(std::slice::from_ref(&range));
+            dated.extend(blocks.iter().map(|block| {
+                let header = &entries[(self.books.entry_at(block.start) - range.start) as usize..];
+                let era = Era::of(header).filter(|_| books::block_len(header) == Some(len_of(block)));
+                (block.clone(), era.unwrap_or(Era::Old))
+            }));
+        }
+        dated
     }
 
     pub fn roots(&mut self) -> Result<Roots> {

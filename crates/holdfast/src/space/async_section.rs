@@ -40,6 +40,8 @@ pub struct AsyncSection {
     pub(super) is_call: bool,
     /// A body or a procedure has it, and may not end it.
     pub(super) is_lent: bool,
+    /// See [`AsyncSection::promise_finish`].
+    pub(super) will_finish: bool,
     /// The library runs it [beside](super::beside) the program's sections.
     pub(super) is_librarys: bool,
     pub(super) shortages: Shortages,
@@ -132,6 +134,7 @@ impl AsyncSection {
             in_executor: None,
             is_call: false,
             is_lent: false,
+            will_finish: false,
             is_librarys: false,
             shortages: Shortages::default(),
             error: None,
@@ -213,12 +216,16 @@ impl AsyncSection {
 
     /// A hint: fetches these ranges side by side, so that reading them waits no more.
     pub async fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
-        let mut offsets = SmallVec::<[_; 24]>::new();
+        let offsets = self.offsets_of(ranges)?;
+        self.prefetch_at(&offsets).await
+    }
+
+    pub(super) fn offsets_of(&mut self, ranges: &[(Addr, usize)]) -> Result<SmallVec<[(u64, usize); 24]>> {
+        let mut offsets = SmallVec::new();
         for &(addr, len) in ranges {
             offsets.push((self.offset_of(addr, len)?, len));
         }
-        self.note_prefetch(&offsets);
-        self.prefetch_at(&offsets).await
+        Ok(offsets)
     }
 
     /// Buffers a write, without waiting. This try's reads see it at once, and other sections after the
@@ -241,7 +248,7 @@ impl AsyncSection {
         self.refuse_if_lent("commit")?;
         self.check_age()?;
         self.share_later_moment().await?;
-        self.check_arrays().await?;
+        self.ask_postponed().await?;
         if self.checks.is_some() {
             Box::pin(self.check_older_blocks()).await?;
         }
@@ -295,7 +302,7 @@ impl AsyncSection {
                 self.fail(Error::Invalid("a snapshot never changes; wait in another kind of section".into()))
             );
         }
-        self.check_arrays().await?;
+        self.ask_postponed().await?;
         self.repeat_long_reads().await?;
         self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
@@ -359,6 +366,13 @@ impl AsyncSection {
         checked.map_err(|failure| self.explain(failure))
     }
 
+    /// For bindings that loop over [`AsyncSection::finish`]: they believe nothing that a try has read before that returns.
+    /// So a read-only try may check the arrays that it uses together, as a writing one does.
+    #[doc(hidden)]
+    pub fn promise_finish(&mut self) {
+        self.will_finish = true;
+    }
+
     /// One turn of [`Space::run`], after the body. False: the next try has begun, and the body must run again. True:
     /// the section has committed or, if the body did not succeed, the body's error may be believed.
     pub async fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
@@ -370,7 +384,7 @@ impl AsyncSection {
         let is_news = body_succeeded || self.check().is_ok();
         let ended = match body_succeeded {
             true => self.commit().await,
-            false => self.check_arrays().await.and_then(|()| self.check()),
+            false => self.ask_postponed().await.and_then(|()| self.check()),
         };
         let ended = match ended {
             Ok(()) if body_succeeded => Ok(()),

@@ -6,10 +6,10 @@ use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
 use super::OneCall;
-use super::liveness::Liveness;
 use super::load::record;
+use super::witnesses::Witnesses;
 use crate::heap::allocator::{Allocator, Heap};
-use crate::heap::books::{Books, GRANULE, PAGE};
+use crate::heap::books::{Books, Era, GRANULE, PAGE};
 use crate::heap::checks::{Checks, HeapRuns};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
@@ -31,7 +31,9 @@ pub(crate) struct SpaceState {
 #[derive(Default)]
 pub(crate) struct TryState {
     allocator: Option<Box<Allocator>>,
-    pub(super) liveness: Liveness,
+    pub(super) witnesses: Witnesses,
+    /// Fixed at its first use, so that a collection agrees with its block even if the level rises meanwhile.
+    era: Option<Era>,
 }
 
 impl TryState {
@@ -88,9 +90,9 @@ impl AsyncSection {
     /// Allocates zeroed memory, 16-byte aligned; from one page up, page aligned and striped over the homes.
     /// A small block goes on the home of `near`, unless that is null, full or down. Undone if the try fails.
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
+        self.ask_postponed().await?;
         let OneCall { section, .. } = &mut OneCall::begin(self);
         if let Some(start) = section.alloc_block(len as u64, near).await? {
-            section.refuse_arrays_within(start, len as u64).await?;
             section.check_block(start, len as u64, Checks::note_alloc)?;
             return Ok(Addr::at_offset(start));
         }
@@ -125,13 +127,13 @@ impl AsyncSection {
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
     pub async fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
+        self.ask_postponed().await?;
         let OneCall { section, .. } = &mut OneCall::begin(self);
         section.refuse_in_load("allocate at a given address")?;
         let mut allocator = section.take_allocator()?;
         let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
         section.heap.allocator = Some(allocator);
         if taken? {
-            section.refuse_arrays_within(offset_of(addr), len as u64).await?;
             section.check_block(offset_of(addr), len as u64, Checks::note_alloc)?;
             return section.check();
         }
@@ -147,6 +149,7 @@ impl AsyncSection {
 
     /// The same, and returns the block's length, rounded up.
     pub async fn free_and_measure(&mut self, addr: Addr) -> Result<u64> {
+        self.ask_postponed().await?;
         let OneCall { section, .. } = &mut OneCall::begin(self);
         if !section.is_private(offset_of(addr)) {
             section.space().0.heap.books_if_freeing.get_or_init(|| section.books());
@@ -171,7 +174,8 @@ impl AsyncSection {
             self.heap.allocator = Some(allocator);
             freed?
         };
-        Ok(freed.inspect(|len| self.heap.liveness.note_free(start..start + len)))
+        self.heap.witnesses.note_free();
+        Ok(freed)
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -222,16 +226,23 @@ impl AsyncSection {
         Ok(survey::block_at(section.books(), *section, offset_of(addr)).await?.map(Allocation::from))
     }
 
-    /// Whether a live block holds the byte at `addr`. At a block's start that reads one line of the books, which no
+    /// That of the blocks that this try allocates.
+    pub(crate) fn era(&mut self) -> Era {
+        *self.heap.era.get_or_insert_with(|| Era::at(self.attempt.required_level()))
+    }
+
+    /// That of the live block that holds the byte at `addr`. At a block's start that reads one line of the books, which no
     /// other block shares if this one has a page or more.
-    pub(crate) async fn is_allocated(&mut self, addr: Addr) -> Result<bool> {
+    pub(super) async fn era_at(&mut self, addr: Addr) -> Result<Option<Era>> {
         let offset = offset_of(addr);
         if self.is_private(offset) {
-            return Ok(self.private_block_at(offset).is_some());
+            return Ok(self.private_block_at(offset).map(|_| self.era()));
         }
-        let Some(header) = survey::header_of(self.books(), offset) else { return Ok(false) };
-        let has_entry = !Memory::read(self, &[header]).await?.starts_with(&[0, 0]);
-        Ok(has_entry || self.block_around(offset).await?.is_some())
+        if let Some(era) = survey::era_from(self.books(), self, offset).await? {
+            return Ok(Some(era));
+        }
+        let Some(block) = self.block_around(offset).await? else { return Ok(None) };
+        survey::era_from(self.books(), self, block.start).await
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.
@@ -444,6 +455,10 @@ impl Memory for AsyncSection {
         self.attempt.prefetch_unclaimed(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
+    fn era(&mut self) -> Era {
+        AsyncSection::era(self)
+    }
+
     fn is_reachable(&self, offset: u64) -> bool {
         self.attempt.is_reachable(offset)
     }
@@ -478,6 +493,6 @@ impl Memory for AsyncSection {
     }
 }
 
-pub(super) fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
+fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
     ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
 }

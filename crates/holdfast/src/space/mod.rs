@@ -11,12 +11,12 @@ mod checks;
 mod extent;
 mod heap;
 mod key;
-pub(crate) mod liveness;
 mod load;
 mod long_reads;
 mod section;
 pub(crate) mod siblings;
 mod snapshot;
+pub(crate) mod witnesses;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;

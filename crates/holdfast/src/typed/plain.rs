@@ -10,7 +10,7 @@ pub trait Plain: bytemuck::Pod + Send + Sync {
     /// A hash of the type's name alone. A pointer's shape uses it, so that a type can point to itself.
     const NAME: u64;
     /// A hash of the type's name and its fields' names and shapes. It is the same in every build and every
-    /// program that declares the type alike. It is a typed root's tag, and all that one without a layout is checked by.
+    /// program that declares the type alike. It is a typed root's tag, by which `record_layout` checks one that has no layout.
     const SHAPE: u64 = Self::NAME;
 
     /// Its entry in a [`Layout`](crate::layout::Layout). By default that has only its size, and its shape as a tag.

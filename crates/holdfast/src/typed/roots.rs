@@ -37,9 +37,18 @@ fn json_of<T: Plain>() -> Arc<[u8]> {
     known.unwrap_or_else(|_| make())
 }
 
+/// Neither is it guessed nor does opening record it, since the first program to come may be one whose types have changed.
+fn lacks_layout(name: &[u8]) -> Error {
+    Error::Invalid(format!(
+        "the root \"{}\" has no layout, so its type is not known: call record_layout for it once, from a program that has \
+         the types that stored it. See docs/guides/changing-types.md",
+        String::from_utf8_lossy(name)
+    ))
+}
+
 impl Section {
     /// The named root, if it is set. It is an error if it was set as another type, or if any type that can be reached
-    /// from it has changed since. A root that was set with no type, as C does, passes for any.
+    /// from it has changed since. So is a root that has no layout: see [`record_layout`](Section::record_layout).
     pub fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
         block_on(self.as_async().root(name))
     }
@@ -50,8 +59,7 @@ impl Section {
         block_on(self.as_async().root_if(name))
     }
 
-    /// Sets the named root, and records its type in place of any other. A root that is set already and has no layout
-    /// gets none: see [`record_layout`](Section::record_layout).
+    /// Sets the named root, and records its type in place of any other.
     ///
     /// Null unsets it, but the name keeps its 512 bytes. [`Section::root_set`] with null removes those too.
     pub fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
@@ -72,8 +80,8 @@ impl Section {
         self.set_root(name, ptr).map(|()| ptr)
     }
 
-    /// Gives `T`'s layout to a root that has none, because C or release 0.1.0 set it. The root must open as a `T`.
-    /// Beyond that, it takes the program's word that these are the types that wrote the data.
+    /// Gives `T`'s layout to a root that has none, because C or release 0.1.0 set it. `T` must agree with any tag or layout
+    /// that the root has, and fit in its block. Beyond that, it takes the program's word that these are the types that wrote the data.
     pub fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
         block_on(self.as_async().record_layout::<T>(name))
     }
@@ -126,10 +134,9 @@ impl AsyncSection {
         self.set_root(name, ptr).await.map(|()| ptr)
     }
 
-    /// Gives `T`'s layout to a root that opens as a `T`.
+    /// Gives `T`'s layout to a root, unless that shows another type.
     pub async fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
-        self.root::<T>(name).await?;
-        self.root_set_layout(name.as_bytes(), Some(&json_of::<T>())).await
+        self.root_record_layout(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await
     }
 
     /// Takes a root's layout away.
@@ -145,17 +152,29 @@ impl AsyncSection {
 
 /// The same for bindings, whose layouts are JSON.
 impl AsyncSection {
-    /// A root's address, or null. If it was set as another type, the inner error says how they differ, and the try goes on.
+    /// A root's address, or null. If it was set as another type or has no layout, the inner error says so, and the try goes on.
     pub async fn root_match(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Result<Addr>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let root = section.root_value(name).await?;
         if root.addr == 0 {
             return Ok(Ok(Addr::NULL));
         }
+        if root.layout.is_none() {
+            return Ok(Err(lacks_layout(name)));
+        }
+        section.compare_root(name, root, wanted).await
+    }
+
+    async fn compare_root(
+        &mut self,
+        name: &[u8],
+        root: RootValue,
+        wanted: RootType<'_>,
+    ) -> Result<Result<Addr>> {
         let tags_agree = root.tag == 0 || wanted.tag == 0 || root.tag == wanted.tag;
-        let difference = match section.layout_difference(name, root, wanted.layout).await? {
+        let difference = match self.layout_difference(name, root, wanted.layout).await? {
             Some(difference) => difference,
-            None if tags_agree => match section.overrun(root, wanted.layout).await? {
+            None if tags_agree => match self.overrun(root, wanted.layout).await? {
                 Some(overrun) => overrun,
                 None => return Ok(Ok(Addr(root.addr))),
             },
@@ -165,7 +184,7 @@ impl AsyncSection {
             "the root \"{}\" was set as another type than {}: {difference}. Use the types that stored it, or migrate \
              the data as docs/guides/changing-types.md shows",
             String::from_utf8_lossy(name),
-            section.parse_layout(wanted.layout)?.spell(Layout::ROOT)
+            self.parse_layout(wanted.layout)?.spell(Layout::ROOT)
         ))))
     }
 
@@ -183,12 +202,7 @@ impl AsyncSection {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let root = section.root_value(name).await?;
         if root.addr != 0 && root.layout.is_none() {
-            let error = Error::Invalid(format!(
-                "the root \"{}\" has no layout, so its type is not known: call record_layout from a program that has \
-                 the types that stored it",
-                String::from_utf8_lossy(name)
-            ));
-            return Err(section.refuse_by_reads(error).await);
+            return Err(section.refuse_by_reads(lacks_layout(name)).await);
         }
         Ok(section.root_match(name, wanted).await?.unwrap_or(Addr::NULL))
     }
@@ -197,17 +211,27 @@ impl AsyncSection {
     pub async fn root_set_typed(&mut self, name: &[u8], addr: Addr, to: RootType<'_>) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         let old = section.root_value(name).await?;
-        // Nothing has checked this program against a root that has no layout, and the new address may lead to the old
-        // data. So such a root gets none.
         let (tag, layout) = if addr.is_null() {
             (to.tag, None)
-        } else if old.addr != 0 && section.layout_difference(name, old, to.layout).await?.is_none() {
+        } else if old.layout.is_some() && section.layout_difference(name, old, to.layout).await?.is_none() {
             // A program that has no tag, as Python never does, says nothing against the stored one.
             (if to.tag == 0 { old.tag } else { to.tag }, section.add_marks(name, old, to.layout).await?)
         } else {
             (to.tag, Some(section.store_layout(name, to.layout).await?))
         };
         section.replace_root(name, old, RootValue { addr: addr.0, tag, layout }).await
+    }
+
+    /// See [`Section::record_layout`].
+    pub async fn root_record_layout(&mut self, name: &[u8], of: RootType<'_>) -> Result<()> {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let root = section.root_value(name).await?;
+        if root.addr != 0
+            && let Err(error) = section.compare_root(name, root, of).await?
+        {
+            return Err(section.refuse_by_reads(error).await);
+        }
+        section.root_set_layout(name, Some(of.layout)).await
     }
 
     /// A root's layout as it is stored.
@@ -269,16 +293,11 @@ impl AsyncSection {
         if root.layout.is_some() || self.is_private(offset) {
             return Ok(None);
         }
-        let pair = xxh3_64_with_seed(json, root.addr);
-        if self.agreements().contains(pair) {
-            return Ok(None);
-        }
         let size = self.parse_layout(json)?[Layout::ROOT].size;
         let block = survey::block_from(self.books(), self, offset).await?;
         if let Some(len) = block.as_ref().map(len_of).filter(|&len| len < size) {
             return Ok(Some(format!("its type has {size} bytes in this program, but its block only {len}")));
         }
-        self.agreements().insert(pair);
         Ok(None)
     }
 

@@ -1,7 +1,7 @@
 //! The page cache saves messages, and never shows an old or a mixed state.
 
 use holdfast::Options;
-use holdfast::collections::{Array, Map};
+use holdfast::collections::{Array, Map, Queue, ShardedQueue};
 
 use super::*;
 
@@ -155,15 +155,17 @@ fn a_collection_is_not_called_damaged_by_lines_that_are_out_of_date() {
     let (cluster, space) = start();
     let other = attach(&cluster);
     let map = other.run(|section| Map::<u64, u64>::create(section, 1)).unwrap();
-    let fill = |byte| other.run(|section| section.write(map.addr(), &[byte; PAGE as usize])).unwrap();
+    let mut empty = [0; PAGE as usize];
+    other.run(|section| section.read(map.addr(), &mut empty)).unwrap();
+    let fill = |bytes: &[u8]| other.run(|section| section.write(map.addr(), bytes)).unwrap();
     let bustle = |thread, _| space.run(|section| bump(section, at((100 + thread) * STRIPE), 1)).unwrap();
     meanwhile(3, bustle, || {
         for _ in 0..40 {
-            fill(0xff);
+            fill(&[0xff; PAGE as usize]);
             for _ in 0..4 {
                 space.run(|section| section.read(map.addr(), &mut [0; PAGE as usize])).unwrap();
             }
-            fill(0);
+            fill(&empty);
             let mut section = space.begin().unwrap();
             while let Err(error) = map.get(&mut section, &1).and_then(|_| section.commit()) {
                 assert!(error.is_retryable(), "{error}");
@@ -275,10 +277,50 @@ fn so_do_read_only_reads_of_their_zeros() {
 fn and_so_they_do_at_another_index_in_each() {
     let (_cluster, space, arrays) = many_arrays();
     let elements = Vec::from_iter(arrays.iter().zip((0..STRIPE as usize).step_by(1024).cycle()));
-    let round_trips = read_one_of_each(&space, &elements).unwrap();
-    holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
-        assert_shared_by_arrays(round_trips)
-    });
+    assert_shared_by_arrays(read_one_of_each(&space, &elements).unwrap());
+}
+
+/// Nothing checks such a try when it ends.
+#[test]
+fn a_read_only_try_that_is_run_by_hand_refuses_each_destroyed_array_at_once() {
+    let (_cluster, space, arrays) = many_arrays();
+    space.run(|section| arrays[100].destroy(section)).unwrap();
+    let mut section = space.begin_read_only().unwrap();
+    section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.addr(), 1)))).unwrap();
+    assert_eq!(arrays.iter().position(|array| array.get(&mut section, 0).is_err()), Some(100));
+}
+
+#[test]
+fn a_serial_costs_no_round_trip() {
+    let (cluster, creator) = start();
+    let create = |section: &mut Section| -> Result<_, Error> {
+        let array = Array::<u64>::create(section, STRIPE as usize)?;
+        let (small, large) =
+            (Map::<u64, u64>::create(section, 0)?, Map::<u64, u64>::create(section, 100_000)?);
+        let (exact, sharded) = (Queue::<u64>::create(section)?, ShardedQueue::<u64>::create(section, 2)?);
+        large.insert(section, &1, &1)?;
+        for priority in 0..10 {
+            exact.push(section, priority, &0)?;
+            sharded.shard(priority as usize % 2)?.push(section, priority, &0)?;
+        }
+        Ok((array, small, large, exact, sharded))
+    };
+    let (array, small, large, exact, sharded) = creator.run(create).unwrap();
+    let space = attach_without_cache(&cluster);
+    // The least of a few, since a home that is slow to answer is asked again.
+    let round_trips = |operation: &dyn Fn(&mut Section) -> Result<(), Error>| {
+        let count = |_| {
+            let mut section = space.begin().unwrap();
+            operation(&mut section).map(|()| section.footprint().round_trips).unwrap()
+        };
+        (0..5).map(count).min()
+    };
+    let of_a_read = round_trips(&|section| section.read(array.addr(), &mut [0; 8]));
+    assert_eq!(round_trips(&|section| array.get(section, 0).map(drop)), of_a_read);
+    assert_eq!(round_trips(&|section| small.get(section, &1).map(drop)), of_a_read);
+    assert_eq!(round_trips(&|section| large.get(section, &1).map(drop)), of_a_read);
+    assert_eq!(round_trips(&|section| exact.pop(section).map(drop)), of_a_read);
+    assert_eq!(round_trips(&|section| sharded.pop(section).map(drop)), of_a_read);
 }
 
 fn attach_without_cache(cluster: &Cluster) -> Space {

@@ -185,7 +185,6 @@ fn a_loads_first_allocation_has_one_timeout() {
     fails_after(3, &mut || retried.retry());
 }
 
-/// That home is the one which knows whether the array was destroyed.
 #[test]
 fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
     for is_hung in [false, true] {
@@ -269,6 +268,36 @@ fn so_are_those_of_many_arrays() {
 fn a_commit_does_not_wait_out_its_timeout_for_each_array() {
     let (result, waits) = commit_to_arrays_of_a_hung_home(Duration::from_millis(20));
     assert!(waits <= 3, "the commit waited {waits} times for {result:?}");
+}
+
+/// The elements that are written lie at a third home, which would take them.
+#[test]
+fn a_destroyed_array_takes_no_write_however_long_the_home_of_either_end_is_lost() {
+    const LEN: usize = 2 * STRIPE as usize;
+    for end in [0, LEN] {
+        let mut cluster = Cluster::start_with(3, 3, |layout| {
+            layout.replicas = 1;
+            layout.timing.fence_ms = 60_000;
+        });
+        let [creator, space] = [attach(&cluster), attach(&cluster)];
+        let arrays = std::iter::repeat_with(|| creator.run(|it| Array::<u8>::create(it, LEN)).unwrap());
+        let is_fit = |array: &Array<u8>| space.home_of(array.addr() + end as u64) == Some(1);
+        let arrays = Vec::from_iter(arrays.filter(is_fit).take(30));
+        creator.run(|section| arrays[29].destroy(section)).unwrap();
+        let leader = cluster.leader_of(1);
+        cluster.kill(leader);
+        // The home counts as lost after one second. After eight other arrays, the check is left for the commit.
+        let write = |arrays: &[Array<u8>]| space.run(|it| arrays.iter().try_for_each(|array| array.set(it, LEN / 2, &7)));
+        space.set_timeout(Duration::from_secs(2));
+        for arrays in [&arrays[29..], &arrays] {
+            let result = write(arrays);
+            assert!(matches!(result, Err(Error::Invalid(_) | Error::Unavailable(_))), "{result:?}");
+        }
+        cluster.start_node(leader);
+        space.set_timeout(Duration::from_secs(60));
+        assert!(write(&arrays).unwrap_err().to_string().contains("destroyed"));
+        assert_eq!(space.run(|section| arrays[0].get(section, LEN / 2)), Ok(0));
+    }
 }
 
 #[test]

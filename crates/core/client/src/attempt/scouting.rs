@@ -21,11 +21,6 @@ impl<P: Port> Try<P> {
         self.shared.is_reachable(self.this.slot_map.home_of(offset / PAGE_BYTES as u64))
     }
 
-    /// Whether that has lasted for longer than a failover takes.
-    pub fn is_lost(&self, offset: u64) -> bool {
-        self.shared.is_lost(self.this.slot_map.home_of(offset / PAGE_BYTES as u64))
-    }
-
     /// The cluster refuses every release that does not speak this level, and always will.
     pub fn required_level(&self) -> Level {
         self.shared.level().required
@@ -33,20 +28,9 @@ impl<P: Port> Try<P> {
 
     /// Like [`Try::prefetch`], but false if a home is not answering.
     pub async fn reach(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
-        self.reach_with(ranges, false).await
-    }
-
-    /// Like [`Try::reach`], but it waits for a home until that [is lost](Try::is_lost).
-    pub async fn reach_despite_failover(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
-        self.reach_with(ranges, true).await
-    }
-
-    async fn reach_with(&mut self, ranges: &[(u64, usize)], awaits_failover: bool) -> Result<bool, Failure> {
         self.begin_call()?;
         let (end, mut timeout) = (self.deadline(), self.first_timeout());
-        while self.renew_timeout(ranges, &mut timeout, end)?
-            || awaits_failover && self.renew_for_failover(ranges, &mut timeout, end)
-        {
+        while self.renew_timeout(ranges, &mut timeout, end)? {
             match self.fetch_ranges(ranges, true).await {
                 Ok(()) => return Ok(true),
                 Err(Failure::Unavailable(_) | Failure::Overloaded) => {}
@@ -114,14 +98,6 @@ impl<P: Port> Try<P> {
         let now = self.port.now();
         self.this.chosen_deadline = Some(end.min(wait_and_double(now, timeout)));
         Ok(now < end && extents(ranges).all(|extent| self.is_reachable(extent.offset())))
-    }
-
-    /// Likewise while a home is out of reach. The waits are short, so that the try goes on soon after the home is lost.
-    fn renew_for_failover(&mut self, ranges: &[(u64, usize)], timeout: &mut Duration, end: Duration) -> bool {
-        let now = self.port.now();
-        self.this.chosen_deadline = Some(end.min(now + self.shared.timers.failover));
-        *timeout = self.first_timeout();
-        now < end && !extents(ranges).any(|extent| self.is_lost(extent.offset()))
     }
 }
 

@@ -54,4 +54,18 @@ static void a_queued_entry_is_removed_or_moved(void) {
   hf_end(section);
 }
 
-MAIN(CASE(a_cursor_visits_string_keys), CASE(a_queued_entry_is_removed_or_moved))
+static void a_stale_handle_is_refused_where_another_array_lies(void) {
+  hf_section *section = begin(0);
+  hf_collection gone, next;
+  hf_addr addr;
+  OK(hf_array_create(section, 8, 8, &gone));
+  OK(hf_array_destroy(section, &gone));
+  OK(hf_array_create(section, 8, 8, &next));
+  OK(hf_array_locate(section, &next, 8, 0, 1, &addr));
+  CHECK(addr == gone.addr);
+  IS(HF_INVALID, hf_array_locate(section, &gone, 8, 0, 1, &addr));
+  hf_end(section);
+}
+
+MAIN(CASE(a_cursor_visits_string_keys), CASE(a_queued_entry_is_removed_or_moved),
+     CASE(a_stale_handle_is_refused_where_another_array_lies))

@@ -92,6 +92,43 @@ static void an_element_is_located_after_the_commit() {
   THROWS(holdfast::Invalid, array.at(ended, 3));
 }
 
+template <class Create, class Use>
+static void expect_stale_handle_refused(Create create, Use use) {
+  const auto gone = ours().run(create);
+  // A small one takes its own section's freed block, and a large one the lowest gap.
+  auto next = gone;
+  int made = 0;
+  do {
+    next = ours().run([&](Section &section) { return next.destroy(section), create(section); });
+    CHECK(++made < 100);
+  } while (std::memcmp(&gone, &next, sizeof(hf_addr)) != 0);
+  THROWS(holdfast::Invalid, ours().run([&](Section &section) { use(section, gone); }));
+  ours().run([&](Section &section) { use(section, next), next.destroy(section); });
+}
+
+static void a_stale_handle_is_refused_where_another_collection_lies() {
+  expect_stale_handle_refused([](Section &section) { return holdfast::Array<int>::create(section, 3); },
+                              [](Section &section, auto array) { array.set(section, 0, 7); });
+  expect_stale_handle_refused([](Section &section) { return holdfast::Map<long, long>::create(section, 100'000); },
+                              [](Section &section, auto map) { map.insert(section, 7, 7); });
+  expect_stale_handle_refused([](Section &section) { return holdfast::ShardedQueue<int>::create(section, 4000); },
+                              [](Section &section, auto queue) { queue.push(section, 7, 7); });
+}
+
+// Most of these are created with more elements than they have.
+static void small_arrays_of_aligned_elements_are_live() {
+  struct alignas(512) Aligned {
+    int number;
+  };
+  ours().run([](Section &section) {
+    for (int nth = 0; nth < 8; ++nth) {
+      const auto array = holdfast::Array<Aligned>::create(section, 1);
+      array.set(section, 0, {nth});
+      CHECK(array.at(section, 0).addr() % 512 == 0 && array.get(section, 0).number == nth);
+    }
+  });
+}
+
 static void misuse_throws() {
   const auto gone = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
   ours().run([=](Section &section) { gone.set(section, 0, 7), gone.destroy(section); });
@@ -106,4 +143,5 @@ static void misuse_throws() {
 }
 
 MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value),
-     CASE(an_element_is_located_after_the_commit), CASE(misuse_throws))
+     CASE(an_element_is_located_after_the_commit), CASE(misuse_throws),
+     CASE(a_stale_handle_is_refused_where_another_collection_lies), CASE(small_arrays_of_aligned_elements_are_live))

@@ -243,7 +243,9 @@ fn with_holes(space_bytes: u64, runs: u64) -> Cluster {
     let cluster = Cluster::new(space_bytes, 3);
     let blocks = (0..runs).map(|run| run * RUN_BYTES + RUN_BYTES / 2..(run + 1) * RUN_BYTES);
     cluster.run(&cluster.process(), |attempt| {
-        blocks.for_each(|block| Block::new(cluster.books, block).record(&mut attempt.memory, true).unwrap())
+        blocks.for_each(|block| {
+            Block::new(cluster.books, block).record(&mut attempt.memory, Some(books::Era::New)).unwrap()
+        })
     });
     cluster
 }
@@ -263,7 +265,10 @@ fn a_walk_skips_an_arena_that_has_entries_inside() {
     let cluster = Cluster::new(1024 * MIB, 3);
     cluster.run(&cluster.process(), |attempt| {
         let arena = attempt.alloc(512 * MIB, None).unwrap();
-        attempt.memory.write(cluster.books.entry_at(arena + PAGE), &books::header(16)).unwrap();
+        attempt
+            .memory
+            .write(cluster.books.entry_at(arena + PAGE), &books::header(16, books::Era::New))
+            .unwrap();
     });
     let mut attempt = cluster.begin(&cluster.process());
     block_on(survey::blocks(cluster.books, &mut attempt.memory)).unwrap();

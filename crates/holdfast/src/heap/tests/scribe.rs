@@ -6,7 +6,8 @@ use proptest::prelude::*;
 use super::*;
 use crate::heap::allocator::{alignment, rounded};
 use crate::heap::block::Block;
-use crate::heap::{Merger, Roots, Scribe, Sheets, Transcript};
+use crate::heap::books::Era;
+use crate::heap::{Merger, Roots, Scribe, Sheets, Transcript, survey};
 
 fn sizes() -> impl Strategy<Value = u64> {
     prop_oneof![6 => 1..600u64, 2 => 1..3 * RUN_BYTES, 1 => Just(RUN_BYTES), 1 => 1..200 * MIB, 1 => 1..1u64 << 41]
@@ -36,7 +37,7 @@ proptest! {
             if start + len <= space {
                 end = start + len;
                 prop_assert!(block_on(Block::new(books, start..end).take(&mut expected)).unwrap());
-                scribe.enter(start..end).unwrap();
+                scribe.enter(start..end, Era::New).unwrap();
                 written.extend(scribe.finished_pages());
                 prop_assert!(scribe.page_count() as u64 <= 2 + 4 * homes);
                 blocks.push(start..end);
@@ -45,7 +46,8 @@ proptest! {
         written.extend(scribe.last_pages().unwrap());
         let mut made = Transcript { books, paper: Sheets::from_iter(written.iter().cloned()) };
         prop_assert_eq!(made.paper.len(), written.len());
-        prop_assert_eq!(Vec::from_iter(made.blocks().flat_map(Result::unwrap)), blocks);
+        prop_assert_eq!(&block_on(survey::blocks(books, &mut made)).unwrap(), &blocks);
+        prop_assert!(made.with_eras(&blocks).iter().all(|(_, era)| *era == Era::New));
         prop_assert!(without_zeroes(made.paper) == without_zeroes(expected.paper));
     }
 

@@ -11,7 +11,7 @@ use memmap2::{Advice, MmapMut, MmapOptions};
 use smallvec::{SmallVec, smallvec};
 
 use crate::heap::block::{Block, parts_of};
-use crate::heap::books::{self, Books, ENTRY_BYTES, GRANULE, HEADER_BYTES, PAGE};
+use crate::heap::books::{self, Books, ENTRY_BYTES, Era, GRANULE, HEADER_BYTES, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::{Error, Result};
 
@@ -119,13 +119,13 @@ impl Arena {
     }
 
     /// The block's memory must be free, and is then zero.
-    pub fn enter(&mut self, block: Bytes) {
+    pub fn enter(&mut self, block: Bytes, era: Era) {
         let is_long = len_of(&block) >= RUN_BYTES;
         for part in parts_of(&block) {
             books::fill_inside(self.entries_mut(&part));
             self.run_at(part.start).used_bytes += if is_long { 0 } else { len_of(&part) as u32 };
         }
-        let header = books::header(len_of(&block));
+        let header = books::header(len_of(&block), era);
         self.entries_mut(&block)[..header.len()].copy_from_slice(&header);
         if is_long {
             self.long_blocks.insert(block.start, block.end);
@@ -140,7 +140,7 @@ impl Arena {
             self.entries_mut(&part).fill(0);
             self.run_at(part.start).used_bytes -= if is_long { 0 } else { len_of(&part) as u32 };
         }
-        self.entries_mut(&block)[..books::header(len_of(&block)).len()].fill(0);
+        self.entries_mut(&block)[..books::header(len_of(&block), Era::Old).len()].fill(0);
         let step = len_of(&block).min(PAGE);
         let written: SmallVec<[u64; 4]> = match step {
             PAGE => self

@@ -190,13 +190,12 @@ impl AsyncSection {
     pub(crate) async fn alloc_private(&mut self, len: u64) -> Result<Option<u64>> {
         self.check()?;
         let Some(len) = rounded(len).filter(|&len| len <= self.space().len_bytes()) else { return Ok(None) };
-        if let Some(start) = self.loading().heap.alloc(len) {
+        let era = self.era();
+        if let Some(start) = self.loading().heap.alloc(len, era) {
             return Ok(Some(start));
         }
-        // The reservation, or what the try then catches up with, may take the place of a destroyed array that it has used.
-        self.check_arrays().await?;
         self.reserve(len).await?;
-        Ok(self.loading().heap.alloc(len))
+        Ok(self.loading().heap.alloc(len, era))
     }
 
     /// The load's own reservations change the heap's books, so a try that had read those would lose for ever.

@@ -150,8 +150,7 @@ using New = Shop<Link<grown::Job>>;
 static void a_root_without_a_layout_gets_one_only_when_asked() {
   const hf_addr shop = fresh(sizeof(Old));
   ours().run([&](holdfast::Section &section) { holdfast::check(hf_root_set(section.handle(), "shop", shop)); });
-  store<New>();
-  CHECK(refusal<New>().empty() && refusal<Old>().empty());
+  for (const std::string &why : {refusal<New>(), refusal<Old>()}) CHECK(why.find("call record_layout") != why.npos);
   THROWS(holdfast::Invalid, IN_SECTION(root_if<Old>("shop")));
   IN_SECTION(record_layout<New>("shop"));
   CHECK(refusal<New>().empty() && !refusal<Old>().empty());

@@ -1,0 +1,168 @@
+//! Whether a collection is still the one that a handle names, where the blocks that an operation reads do not show it.
+//!
+//! One line decides that, its *witness*. A read fetches the witness along with its elements. A write reads nothing else, and nor
+//! does a read of what was prefetched. So a try waits for only its first few such witnesses, and fetches the rest together before
+//! anything that it did is believed.
+
+use std::collections::BTreeSet;
+
+use super::OneCall;
+use super::heap::offset_of;
+use crate::heap::books::{ENTRY_BYTES, Era};
+use crate::heap::survey;
+use crate::{Addr, AsyncSection, Error, Result};
+
+const PROMPT_WITNESSES: u8 = 8;
+/// How many of the others share a round trip, and a timeout.
+const WITNESSES_PER_STEP: usize = 1024;
+
+/// What shows that a collection has not been destroyed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Witness {
+    pub collection: Addr,
+    /// Without one, the heap must have a block of the [old era](Era::Old) there.
+    pub seal: Option<Seal>,
+}
+
+/// A word that holds a collection's serial for as long as that lives.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Seal {
+    pub addr: Addr,
+    pub serial: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// The last few that have held, or are postponed, since the try last freed a block.
+    recent: [Option<Witness>; 4],
+    prompt: u8,
+    /// The try has neither allocated nor freed since it used these, so they will say what they would have said then.
+    postponed: BTreeSet<Witness>,
+}
+
+impl Witnesses {
+    pub fn note_free(&mut self) {
+        self.recent.fill(None);
+    }
+
+    fn note(&mut self, witness: Witness) {
+        self.recent.rotate_right(1);
+        self.recent[0] = Some(witness);
+    }
+}
+
+pub(crate) fn was_destroyed(addr: Addr) -> Error {
+    Error::Invalid(format!(
+        "the collection at {addr} was destroyed, or written over: no copy of its handle can be used"
+    ))
+}
+
+impl AsyncSection {
+    /// Whether the witness needs no more asking. False says nothing.
+    #[inline]
+    pub(crate) fn has_heard(&self, witness: Witness) -> bool {
+        self.heap.witnesses.recent.contains(&Some(witness)) || self.holds_on_pinned_page(witness)
+    }
+
+    /// So a read-only try that goes round many arrays needs no future for each element.
+    fn holds_on_pinned_page(&self, witness: Witness) -> bool {
+        let Some((offset, len)) = self.range_of(witness) else { return false };
+        let mut word = [0; 8];
+        let holds = |word: [u8; 8]| match witness.seal {
+            Some(seal) => word == seal.serial.to_le_bytes(),
+            None => Era::of(&word) == Some(Era::Old),
+        };
+        self.attempt.read_pinned(offset, &mut word[..len]) && holds(word)
+    }
+
+    /// Fails if the collection was destroyed.
+    pub(crate) async fn ask_witness(&mut self, witness: Witness) -> Result<()> {
+        if self.has_heard(witness) {
+            return Ok(());
+        }
+        let holds = match witness.seal {
+            Some(Seal { addr, serial }) => {
+                let mut word = [0; 8];
+                self.read(addr, &mut word).await?;
+                word == serial.to_le_bytes()
+            }
+            // Boxed, so that the rare path does not make every operation's future larger.
+            None => Box::pin(self.era_at(witness.collection)).await? == Some(Era::Old),
+        };
+        if !holds {
+            return Err(was_destroyed(witness.collection));
+        }
+        self.heap.witnesses.note(witness);
+        Ok(())
+    }
+
+    /// Likewise, but the try may fail only later. If it waits for the witness, it fetches these ranges meanwhile.
+    pub(crate) async fn ask_or_postpone(&mut self, witness: Witness, ranges: &[(Addr, usize)]) -> Result<()> {
+        if self.has_heard(witness) {
+            return Ok(());
+        }
+        if self.may_postpone() && self.range_of(witness).is_some() {
+            let witnesses = &mut self.heap.witnesses;
+            if witnesses.prompt == PROMPT_WITNESSES {
+                witnesses.postponed.insert(witness);
+                witnesses.note(witness);
+                return Ok(());
+            }
+            witnesses.prompt += 1;
+        }
+        self.prefetch_with(witness, ranges).await?;
+        self.ask_witness(witness).await
+    }
+
+    /// Fetches the ranges and the witness side by side.
+    pub(crate) async fn prefetch_with(&mut self, witness: Witness, ranges: &[(Addr, usize)]) -> Result<()> {
+        let mut offsets = self.offsets_of(ranges)?;
+        offsets.extend(self.range_of(witness));
+        self.prefetch_at(&offsets).await
+    }
+
+    fn may_postpone(&self) -> bool {
+        // A read-only try that is run by hand is believed with no commit. One that has lost may have outlasted its snapshot.
+        let ends_in_check = !self.is_read_only() || (self.is_lent || self.will_finish) && self.tries() == 1;
+        // An executor's runs end with no commit of this section.
+        ends_in_check && self.in_executor.is_none() && self.check().is_ok()
+    }
+
+    /// What asking it reads first, unless that needs no fetching.
+    fn range_of(&self, witness: Witness) -> Option<(u64, usize)> {
+        let start = offset_of(witness.collection);
+        let range = match witness.seal {
+            Some(seal) => (self.inside(seal.addr, size_of::<u64>())?, size_of::<u64>()),
+            None => (survey::header_of(self.books(), start)?.start, ENTRY_BYTES as usize),
+        };
+        (!self.is_private(start)).then_some(range)
+    }
+
+    /// Fails an open try if it has used a destroyed array. Call before it allocates, frees or is believed.
+    pub(crate) async fn ask_postponed(&mut self) -> Result<()> {
+        if self.heap.witnesses.postponed.is_empty() || self.check().is_err() {
+            return Ok(());
+        }
+        Box::pin(self.ask_in_steps()).await
+    }
+
+    async fn ask_in_steps(&mut self) -> Result<()> {
+        self.time_each_step();
+        self.heap.witnesses.recent.fill(None);
+        while !self.heap.witnesses.postponed.is_empty() {
+            let OneCall { section, .. } = &mut OneCall::begin(self);
+            let step =
+                Vec::from_iter(section.heap.witnesses.postponed.iter().copied().take(WITNESSES_PER_STEP));
+            let ranges = Vec::from_iter(step.iter().filter_map(|&witness| section.range_of(witness)));
+            section.prefetch_at(&ranges).await?;
+            for witness in step {
+                if let Err(error) = section.ask_witness(witness).await {
+                    return Err(section.refuse_by_reads(error).await);
+                }
+                // Only now, since this future may be dropped and the commit begun again.
+                section.heap.witnesses.postponed.remove(&witness);
+            }
+        }
+        Ok(())
+    }
+}
