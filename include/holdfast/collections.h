@@ -87,6 +87,11 @@ hf_status hf_queue_push(hf_section *section, const hf_collection *queue, uint64_
  * HF_CONFLICT, and the next try finds it. */
 hf_status hf_queue_pop(hf_section *section, const hf_collection *queue, uint32_t wait_ms,
                        uint64_t *priority, void *value, size_t value_len, bool *found);
+/* Takes out `count` entries, or all if there are fewer, and shows them. It waits as hf_queue_pop does. */
+hf_status hf_queue_pop_many(hf_section *section, const hf_collection *queue, uint32_t wait_ms, size_t count,
+                            size_t value_len, hf_entries_visitor visit, void *arg);
+/* About how many entries it has, from a sample. It conflicts with no push or pop, so it is only a hint. */
+hf_status hf_queue_approximate_len(hf_section *section, const hf_collection *queue, uint64_t *len);
 hf_status hf_queue_peek(hf_section *section, const hf_collection *queue, uint64_t *priority, void *value,
                         size_t value_len, bool *found);
 /* Takes out one entry with this priority and these bytes. `found` says whether there was one. */

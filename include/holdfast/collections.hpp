@@ -99,6 +99,27 @@ class QueueBase {
     return found ? std::optional(entry) : std::nullopt;
   }
 
+  // Takes out `count` entries, or all if there are fewer. It waits as `pop` does.
+  template <class In, IfSection<In> = 0>
+  std::vector<Entry> pop_many(In&& in, size_t count, Wait wait = {}) const {
+    Shown<In, uint64_t, T> shown;
+    bool found = false;
+    operate(in, Mode::writing, [&, queue = handle_, count, ms = to_ms(wait)](hf_section* section) {
+      const hf_status status = hf_queue_pop_many(section, &queue, ms, count, sizeof(T), shown.visit_all, &shown);
+      found = !shown.is_empty();
+      return status;
+    }, &found);
+    return shown.decode();
+  }
+
+  // About how many entries it has, from a sample. It conflicts with no push or pop, so it is only a hint.
+  template <class In>
+  uint64_t approximate_size(In&& in) const {
+    uint64_t size = 0;
+    operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) { return hf_queue_approximate_len(section, &queue, &size); });
+    return size;
+  }
+
   // An entry that a pop could take, left in place.
   template <class In>
   std::optional<Entry> peek(In&& in) const {
@@ -138,6 +159,8 @@ class QueueBase {
   // In a section with plain pointers.
   void push(uint64_t priority, const T& value) const { push(PlainSection(), priority, value); }
   std::optional<Entry> pop(Wait wait = {}) const { return pop(PlainSection(), wait); }
+  std::vector<Entry> pop_many(size_t count, Wait wait = {}) const { return pop_many(PlainSection(), count, wait); }
+  uint64_t approximate_size() const { return approximate_size(PlainSection()); }
   std::optional<Entry> peek() const { return peek(PlainSection()); }
   bool remove(uint64_t priority, const T& value) const { return remove(PlainSection(), priority, value); }
   bool reprioritize(uint64_t priority, const T& value, uint64_t new_priority) const {

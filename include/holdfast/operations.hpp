@@ -143,6 +143,8 @@ class Shown {
     for (; count > 0; --count, next += sizeof(K) + sizeof(V)) visit_one(next, sizeof(K), next + sizeof(K), arg);
   }
 
+  bool is_empty() const { return count_ == 0; }
+
   std::vector<std::pair<K, V>> decode() const {
     if (lacks_memory_) throw std::bad_alloc();
     std::vector<std::pair<K, V>> entries(count_);

@@ -50,6 +50,10 @@ def _pair(entry: Any) -> tuple[Any, Any]:
     return (second, first) if names == ("value", "key") else (first, second)
 
 
+def _queue_records(data: bytes, value_dtype: np.dtype[Any]) -> NDArray[Any]:
+    return np.frombuffer(bytearray(data), [("priority", "<u8"), ("value", value_dtype)])
+
+
 def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
     """See `Section.create`."""
     match of.name, size:
@@ -289,6 +293,14 @@ class Queue(Collection, Generic[T], shows="Queue"):
         """Takes out a priority and its value. None if the queue stays empty for `wait` seconds."""
         return self._entry(self._raw.queue_pop(wait))
 
+    def pop_many(self, count: int, wait: float = 0) -> list[tuple[int, T]]:
+        """Takes out `count` entries, or all if there are fewer. It waits as `pop` does."""
+        return self._entries(self._raw.queue_pop_many(count, wait))
+
+    def approximate_len(self) -> int:
+        """About how many entries it has, from a sample. It conflicts with no push or pop, so it is only a hint."""
+        return self._raw.queue_approximate_len()
+
     def peek(self) -> tuple[int, T] | None:
         return self._entry(self._raw.queue_peek())
 
@@ -307,15 +319,15 @@ class Queue(Collection, Generic[T], shows="Queue"):
 
     def entries(self) -> list[tuple[int, T]]:
         """Every entry, shard by shard in the order of leaving."""
-        records = self._records(np.dtype(f"V{self._hf_type.element.size}"))
+        return self._entries(self._raw.queue_walk())
+
+    def _entries(self, data: bytes) -> list[tuple[int, T]]:
+        records = _queue_records(data, np.dtype(f"V{self._hf_type.element.size}"))
         return [(priority, self._decode(value)) for priority, value in records.tolist()]
 
     def numpy(self) -> NDArray[np.void]:
         """The same, as records with the fields `priority` and `value`."""
-        return self._records(self._hf_type.element.dtype)
-
-    def _records(self, value_dtype: np.dtype[Any]) -> NDArray[Any]:
-        return np.frombuffer(bytearray(self._raw.queue_walk()), [("priority", "<u8"), ("value", value_dtype)])
+        return _queue_records(self._raw.queue_walk(), self._hf_type.element.dtype)
 
     def destroy(self) -> None:
         """Frees the queue, and nothing that its entries point to."""

@@ -161,6 +161,18 @@ impl Collection {
         Ok(priority.zip(Some(value)))
     }
 
+    fn queue_pop_many(&self, py: Python<'_>, count: usize, seconds: f64) -> PyResult<Vec<u8>> {
+        let timeout = duration(seconds)?;
+        operate!(py, self.attempt, |section| {
+            self.handle.expect_sizes(size_of::<u64>(), self.value_size)?;
+            queue::pop_many(section, &self.handle, count, timeout).await
+        })
+    }
+
+    fn queue_approximate_len(&self, py: Python<'_>) -> PyResult<u64> {
+        operate!(py, self.attempt, |section| queue::approximate_len(section, &self.handle).await)
+    }
+
     fn queue_peek(&self, py: Python<'_>) -> PyResult<Option<QueueEntry>> {
         let mut value = self.blank_value();
         let priority =

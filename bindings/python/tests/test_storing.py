@@ -163,6 +163,16 @@ def test_a_destroyed_collection_is_refused(space, name, field):
         space.run_read_only(lambda section: bool(getattr(section.root(name), field)))
 
 
+def test_many_entries_are_popped_at_once(space):
+    def body(section):
+        jobs = section.create(Queue[i64])
+        for number in range(100):
+            jobs.push(100 - number, number)
+        return jobs.pop_many(2), jobs.approximate_len(), len(jobs.pop_many(200)), jobs.pop_many(1)
+
+    assert space.run(body) == ([(1, 99), (2, 98)], 98, 98, [])
+
+
 def test_so_is_one_whose_memory_another_has_taken(space, name):
     def replace(section):
         stale = section.root_or_create(name, Array[i64], lambda: section.create(Array[i64], 8))

@@ -267,6 +267,21 @@ export! {
         Ok(())
     }
 
+    fn hf_queue_pop_many(
+        section, queue: Option<&Handle>, wait_ms: u32, count: usize, value_len: usize, visit: Visitor, arg: *mut u8
+    ) {
+        let queue = *given(queue)?;
+        queue.expect_sizes(size_of::<u64>(), value_len)?;
+        let entries = raw::queue::pop_many(section, &queue, count, Duration::from_millis(wait_ms.into())).await?;
+        show(&queue, Contents { entries, ..Contents::default() }, (size_of::<u64>(), value_len), visit, arg)
+    }
+
+    fn hf_queue_approximate_len(section, queue: Option<&Handle>, len: Out<u64>) {
+        let queue = *given(queue)?;
+        let len = cleared(len, "len", 0)?;
+        raw::queue::approximate_len(section, &queue).await.map(|found| *len = found)
+    }
+
     fn hf_queue_peek(
         section, queue: Option<&Handle>, priority: Out<u64>, value: *mut u8, value_len: usize,
         found: Out<bool>

@@ -636,3 +636,62 @@ fn a_cursor_sees_each_lasting_key_once_while_the_map_grows_and_shrinks() {
         assert!(matches!(space.run(|section| map.scan(section, forged, count)), Err(Error::Invalid(_))));
     }
 }
+
+#[test]
+fn many_pops_at_once_and_the_length_agree_with_a_model_while_nodes_are_killed() {
+    let mut cluster = Cluster::start(3, 3);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    space.set_timeout(Duration::from_secs(120));
+    for (victim, shards) in (0..).zip([1, 5, 40]) {
+        let queue = run(&space, |section| ShardedQueue::<u64>::create(section, shards));
+        let (mut model, mut rng) = (BTreeSet::new(), StdRng::seed_from_u64(victim.into()));
+        for step in 0..40 {
+            if step == 20 {
+                cluster.kill(victim);
+            }
+            let pushed = Vec::from_iter(
+                (0..rng.random_range(0..100)).map(|nth| (rng.random_range(0..50), 100 * step + nth)),
+            );
+            run(&space, |section| {
+                pushed.iter().try_for_each(|(priority, value)| queue.push(section, *priority, value))
+            });
+            model.extend(pushed);
+            let count = if step == 39 { usize::MAX } else { rng.random_range(0..70) };
+            let popped = run(&space, |section| queue.pop_many(section, count, Duration::ZERO));
+            assert_eq!(popped.len(), count.min(model.len()));
+            assert!(shards > 1 || popped.iter().eq(model.iter().take(count)));
+            assert!(popped.iter().all(|entry| model.remove(entry)));
+            assert_eq!(space.run_read_only(|section| queue.approximate_len(section)), Ok(model.len() as u64));
+        }
+        assert_eq!(run(&space, |section| queue.pop_many(section, 3, Duration::from_millis(1))), []);
+        run(&space, |section| queue.destroy(section));
+        expect_destroyed(&space, &|section| queue.approximate_len(section).map(drop));
+        expect_destroyed(&space, &|section| queue.pop_many(section, 1, Duration::ZERO).map(drop));
+        cluster.start_node(victim);
+        cluster.wait_healthy();
+    }
+    assert_eq!(allocated(&space).len(), 0);
+}
+
+#[test]
+fn a_large_queues_length_is_estimated_closely_and_conflicts_with_no_pop() {
+    const LEN: u64 = 100_000;
+    let (_cluster, space) = start();
+    for shards in [1, 1000] {
+        let fill = |section: &mut Section| -> Result<_> {
+            let (queue, mut rng) = (ShardedQueue::<u64>::create(section, shards)?, StdRng::seed_from_u64(0));
+            (0..LEN).try_for_each(|value| queue.push(section, rng.random(), &value)).map(|()| queue)
+        };
+        let queue = space.load(fill).unwrap();
+        // Only a conflict that is certain fails all three.
+        let commits = |_| {
+            let mut section = space.begin().unwrap();
+            let len = queue.approximate_len(&mut section).unwrap();
+            // That is over six standard deviations.
+            assert!(len.abs_diff(LEN) < LEN * 15 / 100, "{len}");
+            run(&space, |other| queue.pop_many(other, 500, Duration::ZERO));
+            section.create(&len).and_then(|_| section.commit()).is_ok()
+        };
+        assert!((0..3).any(commits));
+    }
+}

@@ -19,6 +19,7 @@
 mod array;
 mod block;
 mod cursor;
+mod estimate;
 mod handle;
 mod key;
 mod map;
@@ -66,8 +67,9 @@ pub mod raw {
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {
+        pub use crate::collections::estimate::approximate_len;
         pub use crate::collections::queue::{
-            MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, remove, reprioritize, walk,
+            MAX_SHARDS, create, destroy, peek, pop, pop_many, pop_wait, push, remove, reprioritize, walk,
         };
     }
 }

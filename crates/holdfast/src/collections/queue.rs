@@ -67,9 +67,36 @@ pub async fn pop_wait(
     timeout: Duration,
 ) -> Result<Option<u64>> {
     check_value(queue, value)?;
+    let Some(shard) = await_entry(section, queue, timeout).await? else { return Ok(None) };
+    shard.pop(section, value).await
+}
+
+/// Takes out `count` entries, or all if there are fewer. Each is its priority and then its value. While the queue is empty it
+/// sleeps as [`pop_wait`] does.
+///
+/// It takes all that it can from each front that it chooses, so a sharded queue's order is looser than by single pops.
+pub async fn pop_many(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    count: usize,
+    timeout: Duration,
+) -> Result<Vec<u8>> {
+    check(queue)?;
+    section.time_each_step();
+    let (mut entries, mut wanted) = (Vec::new(), count);
+    while wanted > 0 {
+        let timeout = if wanted == count { timeout } else { Duration::ZERO };
+        let Some(shard) = await_entry(section, queue, timeout).await? else { break };
+        wanted -= shard.pop_many(section, wanted, &mut entries).await?;
+    }
+    Ok(entries)
+}
+
+/// A shard that is not empty. See [`pop_wait`].
+async fn await_entry(section: &mut AsyncSection, queue: &Handle, timeout: Duration) -> Result<Option<Shard>> {
     let may_quieten = !timeout.is_zero() && queue.count > SCAN_GROWTH && section.is_plain_and_unchanged();
     if let Some(index) = search(section, queue, may_quieten).await? {
-        return Shard::of(queue, index).pop(section, value).await;
+        return Ok(Some(Shard::of(queue, index)));
     }
     if !timeout.is_zero() && section.wait_for_change(timeout).await? {
         return Err(Error::Conflict(None));
@@ -273,7 +300,7 @@ async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]
     Ok(heads.into_iter().min_by_key(|&(priority, _)| priority).map(|(_, index)| index))
 }
 
-fn check(queue: &Handle) -> Result<()> {
+pub(super) fn check(queue: &Handle) -> Result<()> {
     queue.expect(Kind::Queue)?;
     if queue.count > MAX_SHARDS {
         return Err(invalid(format!("a queue has at most {MAX_SHARDS} shards, not {}", queue.count)));

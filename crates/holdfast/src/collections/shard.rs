@@ -16,11 +16,11 @@ use crate::heap::books::PAGE;
 use crate::{Addr, AsyncSection, Ptr, Result};
 
 pub(super) const PRIORITY_BYTES: usize = 8;
-const INDEX_ENTRY_BYTES: usize = PRIORITY_BYTES + 8;
+pub(super) const INDEX_ENTRY_BYTES: usize = PRIORITY_BYTES + 8;
 const MIN_BLOCK_BYTES: usize = 512;
 const MIN_BLOCK_ENTRIES: usize = 4;
 /// No space has room for a taller index.
-const MAX_HEIGHT: u32 = 12;
+pub(super) const MAX_HEIGHT: u32 = 12;
 
 #[derive(Clone, Copy)]
 pub(super) struct Shard {
@@ -92,6 +92,16 @@ impl Shard {
         Ok(Header::parse(&line).count.into())
     }
 
+    /// As it was when that line was prefetched. Before it is believed that the queue was destroyed, the line is read.
+    pub async fn glance_at_front_len(self, section: &mut AsyncSection) -> Result<u32> {
+        let mut line = [0; LINE_BYTES];
+        section.glance(self.front, &mut line).await?;
+        match self.expect_own(section, self.front, &line).await {
+            Ok(()) => Ok(Header::parse(&line).count.into()),
+            Err(_) => self.front_len(section).await,
+        }
+    }
+
     pub async fn peek(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
         let front = self.leaf(section, self.front).await?;
         let Some(entry) = front.entries().next_back() else { return Ok(None) };
@@ -112,6 +122,19 @@ impl Shard {
         value.copy_from_slice(&entry[PRIORITY_BYTES..]);
         self.store_front(section, front).await?;
         Ok(Some(priority_of(&entry)))
+    }
+
+    /// Appends up to `most` entries of the front to `entries`, in the order of leaving, and returns how many.
+    pub async fn pop_many(
+        self,
+        section: &mut AsyncSection,
+        most: usize,
+        entries: &mut Vec<u8>,
+    ) -> Result<usize> {
+        let mut front = self.leaf(section, self.front).await?;
+        let count = front.len().min(most);
+        entries.extend(front.split_off(front.len() - count).rchunks_exact(self.entry_bytes).flatten());
+        self.store_front(section, front).await.map(|()| count)
     }
 
     pub async fn push(self, section: &mut AsyncSection, priority: u64, value: &[u8]) -> Result<()> {
@@ -414,6 +437,6 @@ fn priority_of(entry: &[u8]) -> u64 {
     bytemuck::pod_read_unaligned(&entry[..PRIORITY_BYTES])
 }
 
-fn link_of(entry: &[u8]) -> (u64, Addr) {
+pub(super) fn link_of(entry: &[u8]) -> (u64, Addr) {
     (priority_of(entry), Addr(bytemuck::pod_read_unaligned(&entry[PRIORITY_BYTES..])))
 }

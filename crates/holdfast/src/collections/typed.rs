@@ -8,7 +8,7 @@ use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
 use super::cursor::{Cursor, scan};
 use super::handle::{Contents, Handle, STRING_KEYS, whole};
-use super::{array, key, map, queue};
+use super::{array, estimate, key, map, queue};
 use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
@@ -334,6 +334,20 @@ macro_rules! queue_operations {
                     let mut value = T::zeroed();
                     let priority = queue::pop_wait(section, &self.0, bytes_of_mut(&mut value), timeout).await?;
                     Ok(priority.map(|priority| (priority, value)))
+                }
+
+                /// Takes out `count` entries, or all if there are fewer. While the queue is empty it sleeps for up to
+                /// `timeout`, as [`pop_wait`](Self::pop_wait) does. A sharded queue gives many from each shard that it chooses.
+                fn pop_many | pop_many_async(&self, section, count: usize, timeout: Duration) -> Vec<(u64, T)> {
+                    self.0.expect_sizes(size_of::<u64>(), size_of::<T>())?;
+                    let entries = queue::pop_many(section, &self.0, count, timeout).await?;
+                    decode(&self.0, Contents { entries, ..Contents::default() })
+                }
+
+                /// About how many entries it has, from a sample. It conflicts with no push or pop, so the number is only
+                /// a hint: use [`peek`](Self::peek) to learn whether the queue is empty.
+                fn approximate_len | approximate_len_async(&self, section) -> u64 {
+                    estimate::approximate_len(section, &self.0).await
                 }
 
                 /// An entry that a pop could take, left in place.

@@ -437,7 +437,7 @@ impl AsyncSection {
     }
 
     #[inline]
-    pub(super) fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
+    pub(crate) fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
         let offset = addr.0.wrapping_sub(SPACE_BASE);
         (offset <= self.space_bytes && len as u64 <= self.space_bytes - offset).then_some(offset)
     }

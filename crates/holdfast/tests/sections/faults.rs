@@ -287,7 +287,9 @@ fn a_destroyed_array_takes_no_write_however_long_the_home_of_either_end_is_lost(
         let leader = cluster.leader_of(1);
         cluster.kill(leader);
         // The home counts as lost after one second. After eight other arrays, the check is left for the commit.
-        let write = |arrays: &[Array<u8>]| space.run(|it| arrays.iter().try_for_each(|array| array.set(it, LEN / 2, &7)));
+        let write = |arrays: &[Array<u8>]| {
+            space.run(|it| arrays.iter().try_for_each(|array| array.set(it, LEN / 2, &7)))
+        };
         space.set_timeout(Duration::from_secs(2));
         for arrays in [&arrays[29..], &arrays] {
             let result = write(arrays);

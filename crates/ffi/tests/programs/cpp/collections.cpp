@@ -129,6 +129,16 @@ static void small_arrays_of_aligned_elements_are_live() {
   });
 }
 
+static void many_entries_are_popped_at_once() {
+  ours().run([](Section &section) {
+    const auto queue = holdfast::Queue<int>::create(section);
+    for (int nth = 0; nth < 100; ++nth) queue.push(section, 100 - nth, nth);
+    const auto popped = queue.pop_many(section, 70);
+    CHECK(popped.size() == 70 && popped.front().second == 99 && popped.back().first == 70);
+    CHECK(queue.approximate_size(section) == 30 && queue.pop_many(section, 70).size() == 30);
+  });
+}
+
 static void misuse_throws() {
   const auto gone = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
   ours().run([=](Section &section) { gone.set(section, 0, 7), gone.destroy(section); });
@@ -143,5 +153,5 @@ static void misuse_throws() {
 }
 
 MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value),
-     CASE(an_element_is_located_after_the_commit), CASE(misuse_throws),
+     CASE(an_element_is_located_after_the_commit), CASE(misuse_throws), CASE(many_entries_are_popped_at_once),
      CASE(a_stale_handle_is_refused_where_another_collection_lies), CASE(small_arrays_of_aligned_elements_are_live))

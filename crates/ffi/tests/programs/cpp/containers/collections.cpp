@@ -45,6 +45,12 @@ static void they_commit_and_restart_with_the_section() {
   CHECK(restarted([&] { return book->waiting.pop()->second->name; }) == name_of(99));
   CHECK(atomically([&] { return book->waiting.peek()->first; }, holdfast::Mode::read_only) == 11);
   CHECK(restarted([&] { return book->waiting.entries(); }).size() == 188);
+  CHECK(restarted([&] {
+    const auto popped = book->waiting.pop_many(40);
+    const bool are_right = popped.size() == 40 && popped.back().first == 50 && book->waiting.approximate_size() == 148;
+    for (const auto &[due, shipment] : popped) book->waiting.push(due, shipment);
+    return are_right;
+  }));
 
   std::set<std::string> seen;
   int parts = 0;
