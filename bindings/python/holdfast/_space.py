@@ -197,6 +197,7 @@ def _run(attempt: _native.Try, body: Callable[[Section], R], may_write: bool = F
     may_have_committed = False
     try:
         try:
+            attempt.promise_finish()
             while True:
                 try:
                     result = _call_body(body, Section(attempt), os.getpid())

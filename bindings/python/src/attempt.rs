@@ -74,6 +74,13 @@ impl Try {
         Ok((!is_done).then(|| Try::of(section)))
     }
 
+    fn promise_finish(&self) -> PyResult<()> {
+        let mut section = self.take()?;
+        section.as_async().promise_finish();
+        self.put_back(section);
+        Ok(())
+    }
+
     fn commit(&self, py: Python<'_>) -> PyResult<()> {
         step!(py, self, |section| section.commit().await)
     }
