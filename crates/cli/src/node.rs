@@ -76,10 +76,10 @@ pub struct Args {
     /// [default: four times the data (twice on a shared disk) and at least 256MiB, as far as the disk has room]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_limit: Option<u64>,
-    // Off by default, since the port has no login and no encryption. It shows this node's disk, network and load; neither
+    // Off by default, since the port has no encryption. It shows this node's disk, network and load; neither
     // gain nor cost was measured. Turn it on for monitoring, on an address that only your monitor reaches. See
     // journal/decisions/switches.md.
-    /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
+    /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to those who send the token in metrics.token, beside the cluster file
     #[arg(long, value_name = "IP:PORT", requires = "id")]
     metrics: Option<SocketAddr>,
     /// The system has refused this node memory: only say how much it needs
@@ -144,8 +144,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     server.rehearse_restarts(program.clone(), std::env::args_os().skip(1).collect());
     if let Some(address) = args.metrics {
+        let tokens = holdfast_watch::Tokens::beside(&args.cluster.path);
+        if let Err(error) = tokens.read() {
+            tracing::warn!("nobody can read the metrics yet: {error}");
+        }
         let address =
-            holdfast_watch::serve_node_metrics(&args.cluster.load()?, id, server.metrics(), address)?;
+            holdfast_watch::serve_node_metrics(&args.cluster.load()?, id, server.metrics(), address, tokens)?;
         tracing::info!("metrics at http://{address}/metrics");
     }
     // Until now, during the replay, these signals ended the process at once, which is always safe.

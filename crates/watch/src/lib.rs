@@ -2,7 +2,7 @@
 //!
 //! [`watch`] surveys the cluster once a second, as `holdfast status` does. `history` turns the surveys into
 //! samples and `timeline` into events, and `page` draws them. It only asks: it joins no epoch, and no
-//! request to it changes anything.
+//! request to it changes anything. Each request must show a `token`.
 
 #![deny(missing_docs)]
 
@@ -10,6 +10,7 @@ mod history;
 mod http;
 mod metrics;
 mod timeline;
+mod token;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 
 use crate::history::History;
 use crate::http::Response;
+pub use crate::token::{TokenError, Tokens};
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A search for gaps in a crowded heap can take a second.
@@ -47,6 +49,7 @@ pub enum Error {
 pub fn watch(
     cluster: &ClusterFile,
     address: SocketAddr,
+    tokens: Tokens,
     look_at_heap: fn(&mut Surveyor, &Layout, &mut Status),
 ) -> Result<SocketAddr, Error> {
     let (listener, address) = listen(address)?;
@@ -57,7 +60,7 @@ pub fn watch(
     look_at_heap(&mut surveyor, &layout, &mut status);
     let history = Arc::new(Mutex::new(History::new(status, &survey)));
     let shown = history.clone();
-    http::serve(listener, move |path| match path {
+    http::serve(listener, tokens, move |path| match path {
         "/" => Some(Response::new("text/html; charset=utf-8", include_str!("page/index.html"))),
         "/page.css" => Some(Response::new("text/css", include_str!("page/page.css"))),
         "/page.js" => Some(Response::new("text/javascript; charset=utf-8", include_str!("page/page.js"))),
@@ -87,6 +90,7 @@ pub fn serve_node_metrics(
     node: NodeId,
     counters: holdfast_node::Metrics,
     address: SocketAddr,
+    tokens: Tokens,
 ) -> Result<SocketAddr, Error> {
     let (listener, address) = listen(address)?;
     // The replicas belong to the protocol's thread, so we ask about them as any other client would.
@@ -98,7 +102,7 @@ pub fn serve_node_metrics(
             idle.lock().follow_keys();
         }
     });
-    http::serve(listener, move |path| {
+    http::serve(listener, tokens, move |path| {
         (path == "/metrics").then(|| {
             let survey = surveyor.lock().survey_some(|other| other == node);
             metrics::of_node(&counters.read(), survey.status_of(node))

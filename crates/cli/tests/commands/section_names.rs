@@ -7,7 +7,7 @@ use holdfast_testbed::Cluster;
 use holdfast_wire::message::BEAT_INTERVAL;
 use serde_json::Value;
 
-use crate::watch::{WATCH, get};
+use crate::watch::{get, start_watch};
 use crate::{Background, assert_contains, attach, count, eventually, succeeds};
 
 const HOSTILE: &str = "<b>\x1b[2J\nplan";
@@ -33,7 +33,7 @@ fn lose_once(section: &mut Section, counter: Addr) -> Result<(), Error> {
 #[test]
 fn conflicts_and_watch_name_the_sections_that_were_held_up() {
     let cluster = Cluster::start(1, 2);
-    let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
+    let (_watch, address) = start_watch(cluster.folder());
     let space = attach(cluster.folder());
     count(&space, 1);
     let counter = space.run(|section| section.root_get("counter")).unwrap();
@@ -53,7 +53,7 @@ fn conflicts_and_watch_name_the_sections_that_were_held_up() {
     assert!(!text.contains('\x1b'), "{text}");
 
     eventually("the page has both", || {
-        let state: Value = serde_json::from_str(&get(url.trim_end_matches('/'), "/state.json")).unwrap();
+        let state: Value = serde_json::from_str(&get(&address, "/state.json")).unwrap();
         let has = |name: &str, field: &str, least: u64| {
             let troubles = state["troubles"].as_array().unwrap();
             troubles.iter().any(|it| it["name"] == name && it[field].as_u64() >= Some(least))

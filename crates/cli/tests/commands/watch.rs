@@ -1,5 +1,7 @@
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 
 use holdfast_testbed::Cluster;
@@ -7,7 +9,15 @@ use serde_json::Value;
 
 use crate::{Background, assert_contains, attach, count, eventually};
 
-pub const WATCH: &str = "watch --cluster cluster.toml --listen 127.0.0.1:0";
+const WATCH: &str = "watch --cluster cluster.toml --listen 127.0.0.1:0";
+const TOKEN: &str = "the-monitors-own-token";
+
+/// Returns its address. It admits [`get`].
+pub fn start_watch(folder: &Path) -> (Background, String) {
+    fs::write(folder.join("metrics.token"), TOKEN).unwrap();
+    let (watch, url) = Background::start(folder, WATCH, "http://");
+    (watch, url.split_once('/').unwrap().0.into())
+}
 
 fn request(address: &str, head: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -17,7 +27,7 @@ fn request(address: &str, head: &str) -> String {
 }
 
 pub fn get(address: &str, path: &str) -> String {
-    let response = request(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}"));
+    let response = request(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {TOKEN}"));
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     response.split_once("\r\n\r\n").unwrap().1.into()
 }
@@ -31,12 +41,12 @@ pub fn metric(address: &str, name: &str) -> f64 {
 #[test]
 fn the_page_shows_sections_faults_and_recoveries() {
     let mut cluster = Cluster::start(3, 2);
-    let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
-    let address = url.trim_end_matches('/');
+    let (_watch, address) = start_watch(cluster.folder());
+    let address = &address;
     assert_contains(&get(address, "/"), "page.js");
     assert_contains(&request(address, "POST / HTTP/1.1"), "405");
     assert_contains(&request(address, "GET / HTTP/1.1\r\nHost: evil.example"), "403");
-    assert_contains(&request(address, "GET /../cluster.toml HTTP/1.1"), "404");
+    assert_contains(&request(address, &format!("GET /../cluster.toml?token={TOKEN} HTTP/1.1")), "404");
     assert_contains(&request(address, "\0"), "400");
 
     let space = attach(cluster.folder());
@@ -65,6 +75,11 @@ fn a_node_serves_metrics_and_logs_json() {
     let url =
         lines.iter().find_map(|line| line["message"].as_str()?.strip_prefix("metrics at http://")).unwrap();
     let address = url.trim_end_matches("/metrics");
+
+    assert_contains(&cluster.log(0), "nobody can read the metrics yet");
+    assert_contains(&request(address, &format!("GET /metrics?token={TOKEN} HTTP/1.1")), "401 Unauthorized");
+    fs::write(cluster.folder().join("metrics.token"), TOKEN).unwrap();
+    assert_contains(&request(address, "GET /metrics HTTP/1.1"), "401 Unauthorized");
 
     let flushes = metric(address, "log_flushes_total");
     count(&attach(cluster.folder()), 1);
@@ -100,8 +115,27 @@ fn a_browser_draws_the_page() {
 fn the_metrics_are_not_shown_without_a_key() {
     let cluster = Cluster::start(1, 1);
     let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
-    let response = request(url.trim_end_matches('/'), "GET /metrics HTTP/1.1");
-    holdfast_known::known_issue("open-metrics", "they are shown", || {
-        assert!(!response.contains("holdfast_healthy"), "they are shown");
-    });
+    let (address, own) = url.split_once("/?token=").unwrap();
+    let is_shown = |path: &str, header: &str| {
+        let response = request(address, &format!("GET {path} HTTP/1.1{header}"));
+        let is_shown = response.starts_with("HTTP/1.1 200");
+        assert!(is_shown || response.starts_with("HTTP/1.1 401") && !response.contains("healthy"), "{response}");
+        is_shown
+    };
+    let admits = |token: &str| is_shown("/metrics", &format!("\r\nauthorization: bearer {token}"));
+    for path in ["/", "/metrics", "/state.json"] {
+        assert!(!is_shown(path, ""));
+        assert!(!is_shown(&format!("{path}?token="), ""));
+        assert!(!is_shown(&format!("{path}?token={}", &own[1..]), ""));
+        assert!(is_shown(&format!("{path}?token={own}"), ""));
+    }
+    let file = cluster.folder().join("metrics.token");
+    for unfit in ["", "short"] {
+        fs::write(&file, unfit).unwrap();
+        assert!(!admits(unfit));
+    }
+    fs::write(&file, format!("\u{feff}{TOKEN}\r\n")).unwrap();
+    assert!(admits(TOKEN) && admits(own));
+    fs::remove_file(&file).unwrap();
+    assert!(!admits(TOKEN));
 }

@@ -155,10 +155,10 @@ function draw(state) {
 }
 
 async function refresh() {
-  const state = await fetch("state.json").then((response) => response.json()).catch(() => null);
+  const state = await fetch("state.json" + location.search).then((response) => response.json()).catch(() => null);
   setTimeout(refresh, REFRESH_MS);
   if (state) draw(state);
-  else drawBanner("NO DATA", "`holdfast watch` does not answer. What is shown is old.", "stale");
+  else drawBanner("NO DATA", "`holdfast watch` does not answer, or has a new link. What is shown is old.", "stale");
 }
 
 refresh();
