@@ -1,13 +1,7 @@
 ---
-status: open
-kind: keys
-summary: A hostile holder of a read-only key can flood the nodes, with reads or with so many programs that no other read-only one can attach.
-workaround: Revoke the key.
-tests: [`and_for_one_with_another_read_only_key`](../../crates/io/transport/src/tests/strangers.rs)
+status: fixed
 ---
 # reader-floods: a read-only key could crowd out the writers
-
-**Fixed for the writers' places. The rest is open.**
 
 **Found by** a model going through what a read-only key may send.
 
@@ -19,6 +13,7 @@ tests: [`and_for_one_with_another_read_only_key`](../../crates/io/transport/src/
 
 **Cost.** A node takes a quarter fewer read-only programs for its limit on open files.
 
-**Why the rest is open.** One read-only key can still take the places of all other readers, or keep a node busy with reads. No byte or answer changes, and `revoke` ends it. It takes a fair share of each node's places and time for each key, through the gateways too. That was not built.
+**Among readers.** One key could still take the places of all other readers, and each of its links got a turn of up to 2 MiB in every poll. Now a newcomer that finds no place takes one from the key with the most, if that has two more than its own.
+And a poll reads no more from a key's links once it has read 32 KiB. A gateway does the same for the programs that it carries. A fixed quota for each key would have refused a lone reader that harms nobody.
 
-**Tests.** `read_only_programs_leave_room_for_one_that_writes`. The open part: `and_for_one_with_another_read_only_key`, which is expected to fail.
+**Tests.** `read_only_programs_leave_room_for_one_that_writes`, `a_flood_of_readers_leaves_room_for_one_with_another_read_only_key`, `read_only_keys_that_all_want_more_places_get_equal_shares` and `the_links_of_one_read_only_key_share_one_turn`.

@@ -251,6 +251,7 @@ impl Surveyor {
         let why = match self.endpoint.lookup_failure(node) {
             Some(error) => error.to_string().replace("failed to lookup address information: ", ""),
             None if self.endpoint.is_looking_up(node) => "no name server has answered".into(),
+            None if self.endpoint.may_be_ignored_by(node) => return Answer::Denied(Refusal::Starting),
             None => return Answer::Silent,
         };
         let info =

@@ -33,7 +33,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let token = tokens.draw();
     let address = holdfast_watch::watch(&cluster, args.listen, tokens, crate::status::look_at_heap)?;
-    crate::announce(format!("Live page: http://{address}/?token={token}\nMetrics:   http://{address}/metrics?token={token}\n"));
+    crate::announce(format!(
+        "Live page: http://{address}/?token={token}\nMetrics:   http://{address}/metrics?token={token}\n"
+    ));
     loop {
         std::thread::park();
     }

@@ -30,7 +30,11 @@ impl Response {
 }
 
 /// Answers each path with what `route` makes of it, on threads of its own.
-pub fn serve(listener: TcpListener, tokens: Tokens, route: impl Fn(&str) -> Option<Response> + Send + Sync + 'static) {
+pub fn serve(
+    listener: TcpListener,
+    tokens: Tokens,
+    route: impl Fn(&str) -> Option<Response> + Send + Sync + 'static,
+) {
     let private = listener.local_addr().is_ok_and(|address| address.ip().is_loopback());
     let site = Arc::new((tokens, route));
     thread::spawn(move || {
@@ -48,7 +52,12 @@ pub fn serve(listener: TcpListener, tokens: Tokens, route: impl Fn(&str) -> Opti
     });
 }
 
-fn answer(mut stream: TcpStream, private: bool, tokens: &Tokens, route: &impl Fn(&str) -> Option<Response>) -> io::Result<()> {
+fn answer(
+    mut stream: TcpStream,
+    private: bool,
+    tokens: &Tokens,
+    route: &impl Fn(&str) -> Option<Response>,
+) -> io::Result<()> {
     stream.set_read_timeout(Some(CLIENT_TIMEOUT))?;
     stream.set_write_timeout(Some(CLIENT_TIMEOUT))?;
     let (mut bytes, mut len, start) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());

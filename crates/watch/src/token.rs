@@ -13,7 +13,7 @@ const MAX_FILE_BYTES: u64 = 1024;
 #[derive(Debug, thiserror::Error)]
 pub enum TokenError {
     /// It is missing, or is not text.
-    #[error("cannot read {}: {1}", .0.display())]
+    #[error("cannot read {path}: {1}", path = .0.display())]
     Unreadable(PathBuf, std::io::Error),
     /// It could be guessed, or could not be sent.
     #[error("{} must hold one word of {MIN_CHARACTERS} to 1,000 ASCII characters", .0.display())]

@@ -8,8 +8,11 @@ def main(turn):
     back_up_ones(64)
     cluster = Cluster(3, homes=3).found()
     restore = cluster.begin_restore()
+
+    def has_begun():
+        return any(b"\1\0\0\0\0\0\0\0" * 64 in data for _, data in files_in(cluster.dir(0)))
+
     if FAULT:
-        has_begun = lambda: any(b"\1\0\0\0\0\0\0\0" * 64 in data for _, data in files_in(cluster.dir(0)))
         while restore.poll() is None:
             restore.send_signal(signal.SIGSTOP)
             if has_begun() or cluster.status().get("restoring"):

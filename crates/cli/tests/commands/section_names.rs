@@ -8,7 +8,7 @@ use holdfast_wire::message::BEAT_INTERVAL;
 use serde_json::Value;
 
 use crate::watch::{get, start_watch};
-use crate::{Background, assert_contains, attach, count, eventually, succeeds};
+use crate::{assert_contains, attach, count, eventually, succeeds};
 
 const HOSTILE: &str = "<b>\x1b[2J\nplan";
 const ESCAPED: &str = r#""<b>\u{1b}[2J\nplan""#;

@@ -179,9 +179,7 @@ fn a_space_that_is_all_allocated_is_full_though_nothing_is_written() {
     eventually("it is full", || text().starts_with("FULL: 100% of the space is allocated"));
     let (_watch, address) = crate::watch::start_watch(folder);
     let is_healthy = || crate::watch::metric(&address, "healthy") == 1.0;
-    eventually("the page says so", || {
-        crate::watch::get(&address, "/state.json").contains("FULL: 100%")
-    });
+    eventually("the page says so", || crate::watch::get(&address, "/state.json").contains("FULL: 100%"));
     assert!(!is_healthy());
     eventually("its replicas are still caught up", || {
         let status = status_json(folder);

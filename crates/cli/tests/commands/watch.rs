@@ -27,7 +27,8 @@ fn request(address: &str, head: &str) -> String {
 }
 
 pub fn get(address: &str, path: &str) -> String {
-    let response = request(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {TOKEN}"));
+    let response =
+        request(address, &format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {TOKEN}"));
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     response.split_once("\r\n\r\n").unwrap().1.into()
 }
@@ -119,7 +120,10 @@ fn the_metrics_are_not_shown_without_a_key() {
     let is_shown = |path: &str, header: &str| {
         let response = request(address, &format!("GET {path} HTTP/1.1{header}"));
         let is_shown = response.starts_with("HTTP/1.1 200");
-        assert!(is_shown || response.starts_with("HTTP/1.1 401") && !response.contains("healthy"), "{response}");
+        assert!(
+            is_shown || response.starts_with("HTTP/1.1 401") && !response.contains("healthy"),
+            "{response}"
+        );
         is_shown
     };
     let admits = |token: &str| is_shown("/metrics", &format!("\r\nauthorization: bearer {token}"));

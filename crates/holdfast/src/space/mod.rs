@@ -446,6 +446,13 @@ impl Attachment {
                     .into(),
             );
         }
+        if self.first_lane.lacks_witness.load(Relaxed) {
+            return Error::Unavailable(
+                "one node has answered, and no second has confirmed that its key still counts. If the cluster has shrunk to \
+                 that node, use a cluster file that was written since"
+                    .into(),
+            );
+        }
         if self.lanes().any(|lane| lane.shared.finds_closed()) {
             return Error::Unavailable(
                 "`holdfast run` has closed this cluster to writers, to save the space".into(),

@@ -83,6 +83,15 @@ pub enum Hedge {
 }
 
 impl Stage {
+    /// The other end of a link or a hedge.
+    #[inline]
+    pub fn peer(self) -> Option<Peer> {
+        match self {
+            Stage::Link(peer, _) | Stage::Hedge(peer, _) => Some(peer),
+            _ => None,
+        }
+    }
+
     pub fn carries_messages(self) -> bool {
         matches!(self, Stage::Link(..) | Stage::Hedge(_, Hedge::Dialled | Hedge::Accepted))
     }
@@ -138,6 +147,8 @@ pub struct Connection {
     pub levels: Option<Levels>,
     /// Likewise, if it is a node.
     pub process: Option<ProcessId>,
+    /// It is a node that the root had not registered when it said hello, and it has not answered since.
+    pub was_starting: bool,
     /// Of a compute node's hedge: what its link had [heard](Connection::heard) once it was connected. Until that
     /// changes, this process may be a [copy](holdfast_wire::copies) whose link has gone on with another.
     pub link_heard: Option<Heard>,
@@ -173,6 +184,7 @@ impl Connection {
             name: Mark::default(),
             peer_key: None,
             granted_at: 0,
+            was_starting: false,
             is_outdated: false,
             history: None,
             levels: None,

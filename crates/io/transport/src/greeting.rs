@@ -107,6 +107,12 @@ pub enum Refusal {
     /// We refuse its key.
     #[error("its {0}. Stop it, or give it a new file from `holdfast grant`")]
     ItsKey(Bar),
+    /// It is linked, and does not answer our key yet.
+    #[error(
+        "it is starting, and cannot know which keys are revoked until it hears from the root. \
+         Start the other nodes, or ask with the operator's file"
+    )]
+    Starting,
     /// It claims to be a node, and its key has this other role.
     #[error("what answers at its address has the key of {0}")]
     OtherRole(Role),

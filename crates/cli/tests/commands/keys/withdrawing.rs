@@ -1,11 +1,16 @@
 //! Revoking and rotating keys while a load runs.
 
 use std::fs;
+use std::sync::mpsc::TryRecvError;
 use std::time::Duration;
 
 use holdfast::{Error, Space};
 use holdfast_admin::{Answer, Surveyor};
-use holdfast_transport::{ClusterFile, Refusal};
+use holdfast_transport::{ClusterFile, Endpoint, Event, Refusal};
+use holdfast_wire::Message;
+use holdfast_wire::keys::Revocations;
+use holdfast_wire::message::{RootReply, RootRequest};
+use holdfast_wire::view::ViewUpdate;
 
 use super::{Granted, assert_denied};
 use crate::load::{audit, under_load};
@@ -193,32 +198,102 @@ fn a_read_only_program_goes_on_when_its_key_is_changed() {
     eventually("it has left", || epochs().is_empty());
 }
 
+/// Runs `work` while the holder of the node's file plays the whole cluster. It gives each program an epoch, and claims to have
+/// later news of removals than anybody.
+fn with_impostor(granted: &Granted, node: u32, work: impl FnOnce()) {
+    let file = granted.file(&format!("node{node}"));
+    let mut endpoint = Endpoint::listen(&file, node).unwrap();
+    endpoint.revoke(&Revocations { removed_as_of: u64::MAX, removed: [99].into(), ..Revocations::default() });
+    let (stop, stopped) = std::sync::mpsc::channel::<()>();
+    let impostor = std::thread::spawn(move || {
+        let mut offers = 0;
+        while stopped.try_recv() == Err(TryRecvError::Empty) {
+            let mut events = Vec::new();
+            endpoint.poll(Duration::from_millis(10), |event| events.push(event));
+            for event in events {
+                match event {
+                    Event::Message(from, Message::ToRoot(RootRequest::Join { .. })) => {
+                        let view = ViewUpdate::Changes { after: 0, changes: Vec::new() };
+                        endpoint.send(from, &Message::FromRoot(RootReply::Joined { epoch: 1 << 20, view }));
+                        offers += 1;
+                    }
+                    Event::Message(from, bytes @ Message::TestBytes(_)) => endpoint.send(from, &bytes),
+                    _ => {}
+                }
+            }
+        }
+        offers
+    });
+    work();
+    drop(stop);
+    assert!(impostor.join().unwrap() > 0, "no program has asked the impostor");
+}
+
 #[test]
 fn a_program_that_reaches_only_a_revoked_node_refuses_it() {
     let mut granted = Granted::start(3, 1);
+    granted.grant("program", "solver");
     granted.nodes.remove(&2);
     granted.run(&format!("revoke {}", granted.file("node2").keys()[0].id));
     granted.nodes.clear();
-    granted.start_node(2);
-    holdfast_known::known_issue("attach-to-withdrawn-node", "accepts the node", || {
-        eventually("the node is refused", || match answer_to(&granted.file("cluster"), 2) {
-            Answer::Status(_) => panic!("it accepts the node"),
-            answer => matches!(answer, Answer::Denied(Refusal::ItsKey(_))),
-        })
+    with_impostor(&granted, 2, || {
+        for name in ["solver", "cluster"] {
+            let attached = granted.attach(name);
+            assert!(
+                matches!(&attached, Err(Error::Unavailable(why)) if why.contains("no second")),
+                "it accepts the node: {:?}",
+                attached.err()
+            );
+        }
     });
+}
+
+#[test]
+fn programs_attach_to_the_real_cluster_beside_a_removed_node_that_plays_it() {
+    let mut granted = Granted::start(4, 1);
+    granted.grant("program", "solver");
+    granted.run("remove --id 0");
+    granted.nodes.remove(&0);
+    with_impostor(&granted, 0, || {
+        for nth in 1..=20 {
+            assert_eq!(count(&granted.attach("solver").unwrap(), 1), nth);
+        }
+    });
+}
+
+#[test]
+fn a_program_attaches_while_any_one_node_is_dead() {
+    let mut granted = Granted::start(3, 1);
+    granted.grant("program", "solver");
+    for node in 0..3 {
+        granted.nodes.remove(&node);
+        assert_eq!(count(&granted.attach("solver").unwrap(), 1), u64::from(node) + 1);
+        granted.start_node(node);
+        granted.wait_healthy();
+    }
 }
 
 #[test]
 fn a_node_that_missed_a_revocation_refuses_the_key_while_it_is_alone() {
     let mut granted = Granted::start(3, 1);
     let id = granted.grant("program", "leaked");
+    granted.grant("read-only", "viewer");
     granted.nodes.remove(&2);
     granted.run(&format!("revoke {id}"));
     granted.nodes.clear();
     granted.start_node(2);
-    holdfast_known::known_issue("missed-revocation", "accepts the key", || {
-        assert_refused_by(&granted.file("leaked"), 2)
+    let answers = |file: &ClusterFile| matches!(answer_to(file, 2), Answer::Status(_));
+    let [operator, leaked, viewer] = ["cluster", "leaked", "viewer"].map(|name| granted.file(name));
+    eventually("it answers the operator", || answers(&operator));
+    eventually("it says that it is starting", || match answer_to(&leaked, 2) {
+        Answer::Status(_) => panic!("it accepts the key"),
+        answer => matches!(answer, Answer::Denied(Refusal::Starting)),
     });
+    fails(granted.folder(), "status --cluster viewer.toml", "it is starting");
+    granted.start_node(0);
+    assert_refused_by(&leaked, 2);
+    granted.start_node(1);
+    eventually("it answers a good key", || answers(&viewer));
 }
 
 #[test]

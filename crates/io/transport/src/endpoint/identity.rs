@@ -128,6 +128,7 @@ impl Endpoint {
     pub(super) fn compare_histories(&mut self, key: Key, other: &Hello) -> Result<(), Failure> {
         self.connections[key].history = Some(other.history.clone());
         self.connections[key].process = other.process;
+        self.connections[key].was_starting = other.process.is_some() && other.registered_at.is_none();
         self.hear_levels(key, other);
         let is_dialler = self.connections[key].stage != Stage::Stranger;
         let is_unbound =

@@ -1,14 +1,18 @@
 //! Which keys an endpoint accepts, and changing its own while it runs.
 //!
 //! A node tells its [`Revocations`] to each peer when their link begins, and to all when they change. A link whose key they bar is
-//! closed. A process whose file has a new key dials around each of its links, as it would around one that stands still, so that no
+//! closed. A node that has just started may have missed some, so it ignores the keys that were granted to programs until it has heard from
+//! the root.
+//!
+//! A process whose file has a new key dials around each of its links, as it would around one that stands still, so that no
 //! peer takes it for dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::keys::{self, Bar, Cutoffs, KeyId, KeyMessage, KeyReport, Revocations, Withdrawals};
-use holdfast_wire::{Message, Peer, Role};
+use holdfast_wire::{Message, NodeId, Peer, Role};
 
+use super::witnesses::Testimony;
 use super::{Endpoint, Event, Key};
 use crate::Refusal;
 use crate::connection::{Connection, Failure, Stage};
@@ -29,6 +33,10 @@ pub struct Keyring {
     own_bar: Option<Bar>,
     /// As in the last [`Event::Barred`].
     reported_bar: Option<Bar>,
+    /// This is a node that has not heard from the root since its start.
+    is_starting: bool,
+    /// What each node has told a program that is still looking for [`Witnesses`](super::Witnesses).
+    pub(super) testimony: Option<BTreeMap<NodeId, Testimony>>,
 }
 
 impl Keyring {
@@ -42,7 +50,15 @@ impl Keyring {
             owes_renewal: false,
             own_bar: None,
             reported_bar: None,
+            is_starting: false,
+            testimony: None,
         }
+    }
+
+    /// Nodes must get through, or no cluster could start. So must the operator, who has to see why one does not.
+    #[inline]
+    pub fn ignores(&self, connection: &Connection) -> bool {
+        self.is_starting && is_granted_to_program(connection.proved_key())
     }
 
     /// Keeps a message for the end of the poll. One from a program is dropped.
@@ -54,7 +70,29 @@ impl Keyring {
     }
 }
 
+fn is_granted_to_program(key: keys::Key) -> bool {
+    key.is_granted() && matches!(key.role, Role::Program | Role::ReadOnly)
+}
+
 impl Endpoint {
+    /// For a node: whether it has yet to hear from the root. The link that brings the root's word begins with the revocations.
+    pub fn set_starting(&mut self, is_starting: bool) {
+        self.keyring.is_starting = is_starting;
+    }
+
+    /// Whether the node may be silent only because it was [starting](Endpoint::set_starting) when we linked to it.
+    pub fn may_be_ignored_by(&self, node: NodeId) -> bool {
+        let link = self.routes.get(&Peer::Node(node)).and_then(|route| route.link);
+        is_granted_to_program(self.credentials.key)
+            && link.is_some_and(|link| self.connections[link].was_starting)
+    }
+
+    /// Forgets what else it has been told.
+    pub(super) fn replace_withdrawals(&mut self, withdrawn: Withdrawals) {
+        self.keyring.withdrawn = withdrawn;
+        self.enforce_withdrawals();
+    }
+
     /// For a node: what it must write to its disk, if that has changed.
     #[inline]
     pub fn unsaved_revocations(&self) -> Option<&Withdrawals> {
@@ -159,6 +197,11 @@ impl Endpoint {
     /// A link has begun, so our key is good.
     pub(super) fn note_keys_accepted(&mut self, peer: Peer) {
         self.keyring.own_bar = None;
+        if let (Some(testimony), Peer::Node(node)) = (&mut self.keyring.testimony, peer) {
+            let link = self.routes[&peer].link.expect("it has just begun");
+            let earlier = testimony.remove(&node);
+            testimony.insert(node, Testimony::of(&self.connections[link], earlier));
+        }
         self.tell_revocations(peer);
     }
 
@@ -212,6 +255,11 @@ impl Endpoint {
     #[cold]
     fn handle_key_messages(&mut self) {
         for (from, message) in std::mem::take(&mut self.keyring.inbox) {
+            if let (Some(testimony), Peer::Node(node)) = (&mut self.keyring.testimony, from)
+                && let Some(its) = testimony.get_mut(&node)
+            {
+                its.add(&message);
+            }
             match message {
                 KeyMessage::Revoked(more) => self.revoke(&more),
                 KeyMessage::Cutoffs(cutoffs) => self.cut_off(&cutoffs),

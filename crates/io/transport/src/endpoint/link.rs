@@ -95,6 +95,7 @@ impl Endpoint {
                 if let Some(name) = hello.hedge_for {
                     return self.accept_hedge(key, hello.from, name);
                 }
+                self.make_place_for_reader(key, &hello);
                 if !self.has_room_for_link(&hello) {
                     self.connections[key].say(&Verdict::Full);
                     return Err(Refusal::Full.into());

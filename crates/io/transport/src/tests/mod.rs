@@ -12,6 +12,7 @@ mod relayed;
 mod stock;
 mod strangers;
 mod wire;
+mod witnesses;
 
 use std::net::TcpListener;
 use std::sync::LazyLock;

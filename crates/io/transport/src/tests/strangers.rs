@@ -151,7 +151,53 @@ fn read_only_programs_leave_room_for_one_that_writes() {
 }
 
 #[test]
-fn and_for_one_with_another_read_only_key() {
-    let is_let_in = is_let_in_after_a_flood_of_readers(holdfast_wire::Role::ReadOnly);
-    holdfast_known::known_issue("reader-floods", "it is refused", || assert!(is_let_in, "it is refused"));
+fn a_flood_of_readers_leaves_room_for_one_with_another_read_only_key() {
+    assert!(is_let_in_after_a_flood_of_readers(holdfast_wire::Role::ReadOnly));
+}
+
+#[test]
+fn read_only_keys_that_all_want_more_places_get_equal_shares() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    node.endpoint.set_max_connections(48);
+    let mut programs = [(); 3].map(|()| (cluster.grant(&[Role::ReadOnly]).unwrap(), Vec::new()));
+    for nth in [0, 1, 2, 0] {
+        let (file, its_programs) = &mut programs[nth];
+        for _ in 0..30 {
+            let mut program = Process::compute(file);
+            program.endpoint.send(Peer::Node(0), &numbered(0, 1));
+            run([&mut node, &mut program], |[_, it]| {
+                it.endpoint.is_linked(Peer::Node(0)) || !it.heard.is_empty()
+            });
+            its_programs.push(program);
+        }
+    }
+    for (_, its_programs) in &programs {
+        assert_eq!(its_programs.iter().filter(|it| node.endpoint.is_linked(it.name_for(&node))).count(), 8);
+    }
+}
+
+#[test]
+fn the_links_of_one_read_only_key_share_one_turn() {
+    const LINKS: usize = 8;
+    const REQUESTS: usize = 40;
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    let [flooding, modest] = [(); 2].map(|()| cluster.grant(&[Role::ReadOnly]).unwrap());
+    let mut programs = Vec::from_iter([&flooding; LINKS].into_iter().chain([&modest]).map(Process::compute));
+    programs.iter_mut().for_each(|program| deliver(program, &mut node));
+    for program in &mut programs {
+        (0..REQUESTS).for_each(|_| program.endpoint.send(Peer::Node(0), &numbered(0, 1000)));
+        program.endpoint.flush();
+    }
+    let modest = programs[LINKS].name_for(&node);
+    let mut counts = Vec::new();
+    run([&mut node], |[node]| {
+        let is_flood = |event: &Event| !matches!(event, Event::Message(from, _) if *from == modest);
+        let (flood, others): (Vec<_>, Vec<_>) = node.heard.drain(..).partition(is_flood);
+        counts.push((flood.len(), others.len()));
+        counts.iter().map(|(flood, others)| flood + others).sum::<usize>() == (LINKS + 1) * REQUESTS
+    });
+    assert!(counts.iter().all(|&(flood, _)| flood <= 2 * REQUESTS), "each poll's messages: {counts:?}");
+    assert_eq!(counts.last().unwrap().1, 0, "the other key had to wait for the flood: {counts:?}");
 }
