@@ -7,7 +7,7 @@
 - Line times never wait, so validation, `Confirm`, watches and a backup's listing work on cold pages.
 - A pending read notes its own page fault, once for each page. So no caller can forget to ask.
 - A leader parks such a read with those that wait for locks on that page, and a page-in stirs them. That needed no new queue.
-- A read asks for all its cold pages together, before it takes a turn in line. So nobody waits behind a disk, but a claim that meets a cold page is lost for that try, as with a slot in mid-move.
+- A read asks for all its cold pages together, and takes its turn in line while they are fetched.
 - Guesses, such as following pointers and fetching ahead, pass cold pages over and cause no fault.
 - Line times and bytes come from one `Page` handle, so a read still looks its page up once.
 
@@ -18,6 +18,9 @@
 | Move `State` into the crate too | It holds prepared tries and outcomes, which a disk tier does not change. Only its page logic moved. |
 | Make the page-in a `DiskOp` now | Storage has no way to read one page of a checkpoint, so it would be a stub. The node has `take_page_faults` and `handle_page_in`, which only the simulator calls. |
 | Move evicted bytes to a side table | Apply, stream and digest would read through it, which tests nothing more. A cold page is only marked. |
+
+**A wrong guess.** At first a read waited for its pages before it took its turn, so that nobody would queue behind a disk. But a read that is parked out of line loses its claim, and its section can then starve. Seed 194 of `--paging --calls` ran one section 38 times in 3 s. Of that seed's 40 variants, 23 missed the time bound, and none without paging.
+With the turn taken first, one does: a single try takes 2.3 s, in cells with a period of 25 ms, and that was not traced. Those in line want the same page anyway.
 
 **Checks.** The 980 runs of `scripts/same-runs` did not change. `testing/sim/tests/suite/paging.rs` stages parked reads, and `holdfast-sim --paging` evicts half the pages every few tens of milliseconds under the usual faults and oracle.
 

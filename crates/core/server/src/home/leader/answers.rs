@@ -144,8 +144,8 @@ impl Source<'_> {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
-        // Before it takes a turn, so that nobody waits in line behind a disk.
-        state.pages.fetch(read.extents.iter().map(|extent| extent.page))?;
+        // It takes its turn while its pages are fetched. A section that lost its claims to cold pages could starve.
+        let fetched = state.pages.fetch(read.extents.iter().map(|extent| extent.page));
         if let When::Latest { age, claim, .. } = read.when {
             self.take_turn(waiter, read, age, claim, dismissed, cx.clock.now)?;
         } else {
@@ -153,6 +153,7 @@ impl Source<'_> {
                 span.until = self.holds_until(extent.into(), time, span.until)?;
             }
         }
+        fetched?;
 
         let mut bytes = self.buffer.take(len);
         let mut past = Vec::new();

@@ -261,6 +261,20 @@ fn only_so_many_requests_wait() {
     assert!(!bench.leader.reads.holds((READER, most)));
 }
 
+#[test]
+fn a_read_of_a_cold_page_keeps_its_claim() {
+    let mut bench = Bench::serving();
+    bench.state.pages.load(P, 0, &[7; 8], START);
+    bench.state.pages.evict(P);
+    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
+    assert_eq!(bench.state.pages.take_faults(), [P]);
+    bench.state.pages.page_in(P);
+    bench.leader.handle_page_in(P);
+    let answer = bench.answer_after(Duration::ZERO);
+    assert!(matches!(&answer, Some(HomeReply::Data { bytes, .. }) if bytes[..] == [7; 8]), "{answer:?}");
+    assert!(bench.leader.interests.claims.has_holder(AGE));
+}
+
 /// A coordinator takes "queued" as a sign that the wait will end.
 #[test]
 fn only_a_read_that_waits_behind_a_section_is_called_queued() {
