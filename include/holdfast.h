@@ -124,6 +124,7 @@ hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr
 /* The same with a layout too: JSON that describes the type and all that it leads to, as in
  * crates/holdfast/layouts.md. A root whose tag or layout differs, or that has no layout, is HF_INVALID.
  * But if `differs` is not NULL, such a root reads as 0 and sets *differs, and hf_last_error says why.
+ * It is always HF_INVALID if either layout has two fields that are alike and not both named.
  * The two setters above drop a root's layout. */
 hf_status hf_root_get_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
                             hf_addr *addr, int *differs);

@@ -18,7 +18,7 @@ $(OUT)/trees: private PACKAGE = holdfast-plain
 
 $(OUT)/objects/%.o: harness/%.cpp $(HEADERS)
 	@mkdir -p $(@D)
-	g++ -std=c++17 $(CXXFLAGS) $$(pkg-config --cflags holdfast) -c $< -o $@
+	g++ -std=c++20 $(CXXFLAGS) $$(pkg-config --cflags holdfast) -c $< -o $@
 
 $(OUT)/%: %.cpp $(HARNESS) $(HEADERS)
-	g++ -std=c++17 $(CXXFLAGS) $< $(HARNESS) $(LDFLAGS) $$(pkg-config --cflags --libs $(PACKAGE)) -o $@
+	g++ -std=c++20 $(CXXFLAGS) $< $(HARNESS) $(LDFLAGS) $$(pkg-config --cflags --libs $(PACKAGE)) -o $@

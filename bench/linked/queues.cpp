@@ -161,7 +161,7 @@ class Queues final : public Workload {
 
   Stage over_everything(Task on_queues, Task on_records) const {
     const u64 queue_tasks = divide_up(queues_, QUEUES_PER_TASK);
-    const auto perform = [=](Section &section, u64 task) {
+    const auto perform = [=, this](Section &section, u64 task) {
       if (task < queue_tasks) {
         const u64 first = task * QUEUES_PER_TASK;
         return (this->*on_queues)(section, first, std::min(QUEUES_PER_TASK, queues_ - first));

@@ -11,6 +11,7 @@ struct Node {
 
 struct Queue {
   Node *head = nullptr, *tail = nullptr;
+  HOLDFAST_FIELDS(Queue, head, tail);
 
   void push(long value) {
     holdfast::plain::atomically([&] {

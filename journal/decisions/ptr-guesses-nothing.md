@@ -23,3 +23,14 @@ gdb used to find the open section in the scopes' slot. Its script now looks for 
 
 ## What it costs
 Programs that used `->` with a `Section` must change, and machines without the pass have only `load` and `store`. The checking mode no longer sees a `Ptr`'s index.
+
+One run of `bench/access/run`, built without link-time optimisation, on a machine with four times as much work as cores. So only the columns compare, and only roughly.
+
+| | `load`, `store` | plain section, by `Ptr` | plain section, by pointer |
+|---|---|---|---|
+| ns to write once | 265 | 318 | 233 |
+| ns to read ten times, in a writing section | 19 | 30 | 29 |
+| the same, in a read-only section | 23 | 6.7 | 4.1 |
+| a search of all New York's roads, in local times | 2.6 to 2.8 | | 2.0 to 2.8 |
+
+The call behind `->` costs 2 or 3 ns. A read-only `load` is a call into the library, where `*p` had [a table of pages](cost-of-an-access.md). That table would again have to hear of C's `hf_retry`, so it stays with plain sections.

@@ -70,8 +70,8 @@ def test_python_reads_the_standard_containers(cluster, space, name, depot):
 
 
 def test_fields_of_cpp17_go_by_their_position(cluster, space, name):
-    cluster.run(compile_depot(cluster, "c++17"), "fill", name)
-    assert space.run_read_only(lambda section: section.root(name).f3) == b"Rye"
+    cluster.run(compile_depot(cluster, "c++17"), "count", name)
+    assert space.run_read_only(lambda section: section.root(name).f1) == 2.5
 
 
 def test_cpp_opens_a_struct_that_python_declared(cluster, space, name, depot):

@@ -75,9 +75,11 @@ void tally(const std::string &name) {
   std::cout << int{tally.small} << ' ' << tally.mean << ' ' << tally.counts[2];
 }
 
+void count(const std::string &name) { plain::root_or_create<Tally>(name.c_str(), Tally{-1, 2.5, {1, 2, 3}}); }
+
 int main(int, char **argv) {
   const holdfast::Space space("holdfast-local/cluster.toml");
   plain::use(space);
   const std::string command = argv[1];
-  (command == "fill" ? fill : command == "report" ? report : tally)(argv[2]);
+  (command == "fill" ? fill : command == "report" ? report : command == "count" ? count : tally)(argv[2]);
 }

@@ -3,7 +3,6 @@
 use std::fs;
 
 use holdfast::layout::{Field, Kind, Layout};
-use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{compile, program, run, shell};
@@ -73,12 +72,11 @@ fn run_changes(compiler: &str, package: &str) {
 }
 
 #[test]
-fn changes_that_cpp_17_does_not_show_are_refused() {
+fn a_root_refuses_fields_that_cannot_be_told_apart() {
     let cluster = Cluster::start(1, 1);
-    let binary = compile(&cluster, "g++ -std=c++17", &program("cpp/layouts/unseen.cpp"), "holdfast");
-    assert_eq!(run(&cluster, &binary, &["engine"]), "refused");
-    let said = run(&cluster, &binary, &["swapped"]);
-    known_issue("unseen-layout-change", "the root opens", || assert!(said == "refused", "the root {said}"));
+    for compiler in COMPILERS {
+        run(&cluster, &compile(&cluster, compiler, &program("cpp/layouts/unseen.cpp"), "holdfast"), &[]);
+    }
 }
 
 #[test]
@@ -106,23 +104,19 @@ fn every_change_that_cpp_shows_is_refused_whichever_compiler_stored_the_root() {
     let cluster = Cluster::start(1, 1);
     run_marks(&cluster, "g++ -std=gnu++20", &[&["store"], &["open"], &["change"]]);
     run_marks(&cluster, "clang++ -std=c++20 -fno-rtti", &[&["open"], &["change"]]);
-    let said = run(&cluster, &cluster.folder().join("marks"), &["unseen"]);
-    for change in ["code", "scope", "unlisted"] {
-        known_issue("unseen-layout-change", "opens", || assert!(!said.contains(change), "{said}"));
-    }
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn every_root_of_release_0_2_0_opens_for_its_own_program() {
     let cluster = Cluster::start(1, 1);
-    for compiler in ["g++", "clang++"] {
+    // That release stored no names for the fields of these.
+    for (compiler, unnamed) in [("g++", "volatile\nbit-field\ncomma\n"), ("clang++", "bit-field\ncomma\n")] {
         let stored = program(&format!("cpp/layouts/marks-0.2.0-{compiler}.txt"));
-        run_marks(
-            &cluster,
-            &format!("{compiler} -std=gnu++20"),
-            &[&["plant", stored.to_str().unwrap()], &["open"]],
-        );
+        run_marks(&cluster, &format!("{compiler} -std=gnu++20"), &[&["plant", stored.to_str().unwrap()]]);
+        let marks = cluster.folder().join("marks");
+        assert_eq!(run(&cluster, &marks, &["record"]), unnamed, "{compiler}");
+        assert_eq!(run(&cluster, &marks, &["open"]), "", "{compiler}");
     }
 }
 

@@ -65,7 +65,7 @@ fn solve_amid_kills(edit: fn(String) -> String) {
     fs::write(&edited, edit(fs::read_to_string(in_repository("examples/port/shared.cpp")).unwrap())).unwrap();
     let [local, shared] =
         [(in_repository("examples/port/local.cpp"), "holdfast"), (edited, "holdfast-plain")]
-            .map(|(source, package)| compile(&cluster, "g++ -O2 -Wextra", &source, package));
+            .map(|(source, package)| compile(&cluster, "g++ -std=c++20 -O2 -Wextra", &source, package));
     for node in 0..3 {
         let solvers = [(); 2].map(|()| {
             let mut solver = as_user(&cluster, &shared);

@@ -54,7 +54,8 @@ impl RootValue {
     }
 }
 
-/// Hashes of pairs of layouts that differ as text and yet agree, as those of two languages do.
+/// Hashes of pairs of layouts that differ as text and yet agree, as those of two languages do. Also those of single
+/// layouts whose fields can all be told apart.
 #[derive(Default)]
 pub(crate) struct Agreements {
     pairs: [AtomicU64; 32],

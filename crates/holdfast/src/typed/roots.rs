@@ -155,14 +155,17 @@ impl AsyncSection {
     /// A root's address, or null. If it was set as another type or has no layout, the inner error says so, and the try goes on.
     pub async fn root_match(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Result<Addr>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.require_own_names(name, wanted.layout)?;
         let root = section.root_value(name).await?;
         if root.addr == 0 {
             return Ok(Ok(Addr::NULL));
         }
-        if root.layout.is_none() {
-            return Ok(Err(lacks_layout(name)));
+        let Some(stored) = root.layout else { return Ok(Err(lacks_layout(name))) };
+        let compared = section.compare_root(name, root, wanted).await?;
+        if compared.is_ok() {
+            section.require_stored_names(name, stored).await?;
         }
-        section.compare_root(name, root, wanted).await
+        Ok(compared)
     }
 
     async fn compare_root(
@@ -210,6 +213,7 @@ impl AsyncSection {
     /// See [`Section::set_root`].
     pub async fn root_set_typed(&mut self, name: &[u8], addr: Addr, to: RootType<'_>) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.require_own_names(name, to.layout)?;
         let old = section.root_value(name).await?;
         let (tag, layout) = if addr.is_null() {
             (to.tag, None)
@@ -225,6 +229,7 @@ impl AsyncSection {
     /// See [`Section::record_layout`].
     pub async fn root_record_layout(&mut self, name: &[u8], of: RootType<'_>) -> Result<()> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.require_own_names(name, of.layout)?;
         let root = section.root_value(name).await?;
         if root.addr != 0
             && let Err(error) = section.compare_root(name, root, of).await?
@@ -273,6 +278,45 @@ impl AsyncSection {
             self.agreements().insert(pair);
         }
         Ok(difference)
+    }
+
+    /// Fails if two of this program's fields could change places unnoticed.
+    fn require_own_names(&mut self, name: &[u8], json: &[u8]) -> Result<()> {
+        let Some(fields) = self.doubt_of(json)? else { return Ok(()) };
+        Err(self.fail(Error::Invalid(format!(
+            "the root \"{}\" cannot be checked: {fields} are alike, and this program shows no names for them, so they could \
+             change places unnoticed. Compile with -std=c++20, or list the fields with HOLDFAST_FIELDS, as bit-fields, \
+             references and packed fields need even there. If the root is set already, then call record_layout once",
+            String::from_utf8_lossy(name)
+        ))))
+    }
+
+    /// The same for a layout that an earlier release has stored.
+    async fn require_stored_names(&mut self, name: &[u8], stored: StoredLayout) -> Result<()> {
+        if self.agreements().contains(stored.hash) {
+            return Ok(());
+        }
+        let json = self.require_layout(name, stored).await?;
+        let Some(fields) = self.doubt_of(&json)? else { return Ok(()) };
+        let error = Error::Invalid(format!(
+            "the root \"{}\" cannot be checked: {fields} are alike, and were stored with no names. Call record_layout \
+             once, from a program that has them in the order that wrote the data",
+            String::from_utf8_lossy(name)
+        ));
+        Err(self.refuse_by_reads(error).await)
+    }
+
+    /// A layout that has none is remembered by its hash.
+    fn doubt_of(&mut self, json: &[u8]) -> Result<Option<String>> {
+        let hash = xxh3_64(json);
+        if self.agreements().contains(hash) {
+            return Ok(None);
+        }
+        let doubt = self.parse_layout(json)?.doubt();
+        if doubt.is_none() {
+            self.agreements().insert(hash);
+        }
+        Ok(doubt)
     }
 
     /// The root's layout, with any tags and marks that only `json` has. The two must agree.

@@ -7,6 +7,7 @@ using holdfast::Section;
 
 struct Parcel {
   std::uint32_t weight, zone, label;
+  HOLDFAST_FIELDS(Parcel, weight, zone, label);
 };
 
 struct Depot {

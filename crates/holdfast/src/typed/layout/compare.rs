@@ -13,9 +13,19 @@ use super::{Field, Kind, Layout, Type, TypeIndex};
 impl Layout {
     /// The first difference between this program's layout and a stored one, in words. None if they agree.
     pub fn difference_from(&self, stored: &Layout) -> Option<String> {
+        self.difference_between(Layout::ROOT, stored, Layout::ROOT)
+    }
+
+    /// The same from any type of each.
+    pub(super) fn difference_between(
+        &self,
+        start: TypeIndex,
+        stored: &Layout,
+        stored_start: TypeIndex,
+    ) -> Option<String> {
         let comparison = Comparison { ours: self, stored };
         let mut seen = FxHashSet::default();
-        let root = Pair { ours: Layout::ROOT, stored: Layout::ROOT };
+        let root = Pair { ours: start, stored: stored_start };
         let mut unchecked = VecDeque::from([(root, Place { what: "its type".into(), types: root })]);
         // A struct that has grown moves all that follows it. So a move is reported only if no cause is found.
         let mut moved = None;

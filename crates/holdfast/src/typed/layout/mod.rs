@@ -19,6 +19,7 @@
 
 mod builder;
 mod compare;
+mod doubt;
 mod merge;
 #[cfg(test)]
 mod tests;

@@ -156,3 +156,28 @@ fn a_pointer_to_itself_is_compared_and_spelt_in_finite_time() {
     assert_eq!(once.difference_from(&twice), None);
     assert!(once.difference_from(&Layout::of::<Ptr<Ptr<u8>>>()).unwrap().contains("Ptr<Ptr<...>"));
 }
+
+#[test]
+fn fields_are_in_doubt_if_a_swap_would_pass() {
+    let others =
+        "{'kind': 'signed', 'size': 1}, {'kind': 'unsigned', 'size': 1}, {'kind': 'char', 'size': 1},
+        {'kind': 'signed', 'size': 1, 'enumerators': 'red=0'},
+        {'name': 'Kilos', 'kind': 'struct', 'size': 1, 'fields': [{'offset': 0, 'type': 1}]},
+        {'name': 'Miles', 'kind': 'struct', 'size': 1, 'fields': [{'offset': 0, 'type': 1}]}";
+    let job = |first: &str, second: &str| {
+        let fields = format!("{{'offset': 0, {first}}}, {{'offset': 1, {second}}}");
+        parse(&format!("{{'name': 'Job', 'kind': 'struct', 'size': 2, 'fields': [{fields}]}}, {others}"))
+            .unwrap()
+    };
+    let mut fields = Vec::from_iter((1..=6).map(|of| format!("'type': {of}")));
+    fields.extend([1, 2].map(|count| format!("'type': 1, 'bits': {{'first': 0, 'count': {count}}}")));
+    let named = |field: &str, name: &str| format!("{name}{field}");
+    for (one, other) in fields.iter().flat_map(|one| fields.iter().map(move |other| (one, other))) {
+        for (name, other_name) in [("", ""), ("'name': 'id', ", ""), ("'name': 'id', ", "'name': 'zone', ")] {
+            let (one, other) = (named(one, name), named(other, other_name));
+            let swap_passes = job(&other, &one).difference_from(&job(&one, &other)).is_none();
+            assert_eq!(job(&one, &other).doubt().is_some(), swap_passes, "{one}; {other}");
+        }
+    }
+    assert_eq!(job(&fields[0], &fields[3]).doubt().unwrap(), "fields 1 and 2 of Job");
+}

@@ -9,6 +9,7 @@
 namespace {
 struct Job {
   long due, cost;
+  HOLDFAST_FIELDS(Job, due, cost);
 };
 enum class Way { up, down };
 enum Side { left, right };

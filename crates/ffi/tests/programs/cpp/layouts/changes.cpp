@@ -22,7 +22,11 @@ using Link = holdfast::Ptr<T>;
 #define IN_SECTION(...) ours().run([&](holdfast::Section &section) { return section.__VA_ARGS__; })
 #endif
 
-constexpr bool shows_names = __cplusplus >= 202002L;
+#if __cplusplus >= 202002L
+#define NAMED(...) static_assert(true)
+#else
+#define NAMED(...) HOLDFAST_FIELDS(Job, __VA_ARGS__)
+#endif
 
 #define RELEASE(name, ...) \
   namespace name {         \
@@ -30,17 +34,20 @@ constexpr bool shows_names = __cplusplus >= 202002L;
     __VA_ARGS__;           \
   };                       \
   }
-RELEASE(first, long id, amount; int zone)
-RELEASE(same, long id, amount; int zone)
-RELEASE(grown, long id, customer, amount; int zone)
-RELEASE(grown_into_padding, long id, amount; int zone, customer)
-RELEASE(retyped, long id; double amount; int zone)
-RELEASE(swapped, long amount, id; int zone)
+RELEASE(first, long id, amount; int zone; NAMED(id, amount, zone))
+RELEASE(same, long id, amount; int zone; NAMED(id, amount, zone))
+RELEASE(grown, long id, customer, amount; int zone; NAMED(id, customer, amount, zone))
+RELEASE(grown_into_padding, long id, amount; int zone, customer; NAMED(id, amount, zone, customer))
+RELEASE(retyped, long id; double amount; int zone; NAMED(id, amount, zone))
+RELEASE(swapped, long amount, id; int zone; NAMED(amount, id, zone))
 RELEASE(swapped_and_listed, long amount, id; int zone; HOLDFAST_FIELDS(Job, id, amount, zone))
 RELEASE(listed, long id, amount; int zone; Job(int); HOLDFAST_FIELDS(Job, id, amount, zone))
-RELEASE(spread, long id; alignas(16) long amount; int zone)
-RELEASE(unaligned, long id; long amount)
-RELEASE(aligned, alignas(16) long id; long amount)
+RELEASE(spread, long id; alignas(16) long amount; int zone; NAMED(id, amount, zone))
+RELEASE(unaligned, long id; long amount; NAMED(id, amount))
+RELEASE(aligned, alignas(16) long id; long amount; NAMED(id, amount))
+RELEASE(unnamed, long id; int zone)
+RELEASE(unnamed_grown, long id; int zone; float weight)
+RELEASE(unnamed_swapped, int zone; long id)
 RELEASE(narrow_bits, unsigned late : 1, axles : 3)
 RELEASE(wide_bits, unsigned late : 1, axles : 4)
 RELEASE(in_cents, long amount; static constexpr auto holdfast_tag = holdfast::tag("cents"))
@@ -91,11 +98,14 @@ static std::string refusal_of() {
 static void each_change_is_refused_by_name() {
   using first::Job;
   CHECK((refusal_of<Job, same::Job>().empty() && refusal_of<Job, listed::Job>().empty()));
-  CHECK(has(refusal_of<Job, grown::Job>(), shows_names ? "Job has a field `customer`" : "Job has the fields (i64, i64, i64, i32)"));
-  CHECK(has(refusal_of<Job, grown_into_padding::Job>(), shows_names ? "Job has a field `customer`" : "Job has the fields (i64, i64, i32, i32)"));
-  CHECK(has(refusal_of<Job, retyped::Job>(), shows_names ? "`amount` of Job is f64" : "field 2 of Job is f64"));
+  CHECK(has(refusal_of<Job, grown::Job>(), "Job has a field `customer`"));
+  CHECK(has(refusal_of<Job, grown_into_padding::Job>(), "Job has a field `customer`"));
+  CHECK(has(refusal_of<Job, retyped::Job>(), "`amount` of Job is f64"));
   CHECK(has(refusal_of<Job, spread::Job>(), "of Job is at byte 16 in this program, but at byte 8"));
-  if (shows_names) CHECK(has(refusal_of<Job, swapped::Job>(), "Job has the fields `amount`, `id`, `zone`"));
+  CHECK(has(refusal_of<Job, swapped::Job>(), "Job has the fields `amount`, `id`, `zone`"));
+  const bool shows_names = __cplusplus >= 202002L;
+  CHECK(has(refusal_of<unnamed::Job, unnamed_grown::Job>(), shows_names ? "Job has a field `weight`" : "Job has the fields (i64, i32, f32)"));
+  CHECK(has(refusal_of<unnamed::Job, unnamed_swapped::Job>(), shows_names ? "Job has the fields `zone`, `id`" : "field 1 of Job is i32"));
   CHECK(has(refusal_of<narrow_bits::Job, wide_bits::Job>(), "field 2 of Job is 4 bits from bit 1"));
   CHECK(has(refusal_of<listed::Job, swapped_and_listed::Job>(), "Job has the fields `amount`, `id`, `zone`"));
   CHECK(has(refusal_of<std::list<unaligned::Job>, std::list<aligned::Job>>(), "Job has another alignment"));

@@ -4,6 +4,7 @@
 
 struct Job {
   long FIELDS;
+  HOLDFAST_FIELDS(Job, FIELDS);
 };
 
 extern "C" bool opens(const char *file) try {
