@@ -201,6 +201,7 @@ fn a_read_only_program_goes_on_when_its_key_is_changed() {
 /// Runs `work` while the holder of the node's file plays the whole cluster. It gives each program an epoch, and claims to have
 /// later news of removals than anybody.
 fn with_impostor(granted: &Granted, node: u32, work: impl FnOnce()) {
+    const FALSE_EPOCH: holdfast_wire::Epoch = 1 << 20;
     let file = granted.file(&format!("node{node}"));
     let mut endpoint = Endpoint::listen(&file, node).unwrap();
     endpoint.revoke(&Revocations { removed_as_of: u64::MAX, removed: [99].into(), ..Revocations::default() });
@@ -214,8 +215,12 @@ fn with_impostor(granted: &Granted, node: u32, work: impl FnOnce()) {
                 match event {
                     Event::Message(from, Message::ToRoot(RootRequest::Join { .. })) => {
                         let view = ViewUpdate::Changes { after: 0, changes: Vec::new() };
-                        endpoint.send(from, &Message::FromRoot(RootReply::Joined { epoch: 1 << 20, view }));
+                        endpoint
+                            .send(from, &Message::FromRoot(RootReply::Joined { epoch: FALSE_EPOCH, view }));
                         offers += 1;
+                    }
+                    Event::Message(_, Message::ToRoot(RootRequest::Beat(beat))) => {
+                        assert_ne!(beat.epoch, FALSE_EPOCH, "a program has taken the impostor's epoch")
                     }
                     Event::Message(from, bytes @ Message::TestBytes(_)) => endpoint.send(from, &bytes),
                     _ => {}
