@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 from . import slow_log
 from .sampler import CORE_STATES, Counters
 
-SHARE = re.compile(r"^(loading|verifying) this part's share from unix time ([\d.]+) to ([\d.]+)$", re.MULTILINE)
+SHARE = re.compile(r"^(loading|verifying) this part's share: ([\d.]+) to ([\d.]+),", re.MULTILINE)
 MEASURING = re.compile(r"measuring for ([\d.]+) s from unix time ([\d.]+)")
 # Shares of all the cores' time, which add up to one.
 USES = ("node", "program", "other", "interrupts", "disk wait", "idle", "stolen")

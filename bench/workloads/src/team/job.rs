@@ -92,7 +92,7 @@ impl Job<'_> {
         if part.count > 1 {
             // `bench/phases` reads this line.
             let ended = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-            let line = format!("{label} this part's share from unix time {began:.3} to {ended:.3}\n");
+            let line = format!("{label} this part's share: {began:.3} to {ended:.3}, by the clock\n");
             holdfast_transport::log::write(line.as_bytes());
         }
         let (mut seen, mut since) = (0, Instant::now());
