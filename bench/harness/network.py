@@ -9,7 +9,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from .processes import free_ports, wait_for
+from .processes import Workshop, free_ports, wait_for
 
 INSIDE = "HOLDFAST_BOX_HAS_NAMESPACE"
 PORTS_PER_NODE = 4
@@ -53,26 +53,36 @@ class Loopback:
         return sent_by("self", "lo")
 
 
-class Bridge:
-    """Each node in a namespace of its own, so that it can be cut off silently. Only inside our own namespace."""
+class Namespaces:
+    """Each node in a namespace of its own, which a subclass gives a device `eth0`. Only inside our own namespace."""
 
-    def __init__(self, nodes, workshop):
-        ip("link add bridge0 mtu 65000 type bridge")
-        ip("address add 192.168.0.254/24 dev bridge0")
-        ip("link set bridge0 up")
+    def __init__(self, nodes: int, workshop: Workshop) -> None:
         self.addresses = [f"192.168.0.{node + 1}:7000" for node in range(nodes)]
         hold = ["unshare", "--net", "sleep", "infinity"]
         self.holders = [workshop.start(f"namespace{node}", hold).child.pid for node in range(nodes)]
         ours = os.readlink("/proc/self/ns/net")
+        wait_for("the namespaces", 10, lambda: all(os.readlink(f"/proc/{pid}/ns/net") != ours for pid in self.holders))
+
+    def prefix(self, node: int) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self.holders[node])]
+
+    def bring_up(self, node: int) -> None:
+        for words in f"address add 192.168.0.{node + 1}/24 dev eth0", "link set eth0 up", "link set lo up":
+            ip(words, self.prefix(node))
+
+
+class Bridge(Namespaces):
+    """A node can be cut off silently."""
+
+    def __init__(self, nodes, workshop):
+        super().__init__(nodes, workshop)
+        ip("link add bridge0 mtu 65000 type bridge")
+        ip("address add 192.168.0.254/24 dev bridge0")
+        ip("link set bridge0 up")
         for node, pid in enumerate(self.holders):
-            wait_for("a namespace", 10, lambda: os.readlink(f"/proc/{pid}/ns/net") != ours)
             ip(f"link add port{node} mtu 65000 type veth peer name eth0 mtu 65000 netns {pid}")
             ip(f"link set port{node} up master bridge0")
-            for words in f"address add 192.168.0.{node + 1}/24 dev eth0", "link set eth0 up", "link set lo up":
-                ip(words, self.prefix(node))
-
-    def prefix(self, node):
-        return ["nsenter", "--net", "--target", str(self.holders[node])]
+            self.bring_up(node)
 
     def sent(self):
         return sum((sent_by(pid, "eth0") for pid in self.holders), sent_by("self", "bridge0"))
