@@ -1,11 +1,11 @@
 ---
-status: open
-kind: wrong
-summary: A debug build does not refuse a write through a pointer that `++p` has stepped into the next live block. Nor does it check a call in an executor, or always see another process's latest free.
+status: limit
+kind: unseen-code
+summary: A debug build saves an overrun into the next live block if the pointer was moved there first, as by `++p` or through a `Ptr`. Nor does it check a call in an executor, or always see another process's latest free. Each takes a write outside a live block, which is undefined behaviour in the program.
 workaround: Index a plain pointer, as in `p[i]`.
 tests: [`a_debug_build_refuses_a_step_into_the_next_block`](../../crates/ffi/tests/suite/containers.rs)
 ---
-# checking-mode-misses: three wrong writes that a debug build lets through (open)
+# checking-mode-misses: three wrong writes that a debug build lets through (a limit)
 
 **Found by.** A model reading [the design](../decisions/checking-mode.md) of the checking mode.
 
@@ -18,5 +18,9 @@ tests: [`a_debug_build_refuses_a_step_into_the_next_block`](../../crates/ffi/tes
 For the first, a version was built in which the thread remembers the `Ptr` that it stepped last, by that variable's address and value, and checks a write through it against the block where it started. It refused `std::fill_n(mine, 3, 1)`.
 It also refused a right loop that fills two neighbours in turn, since the variable that ended at one block's end starts the next with the same bytes. And it missed `*p++ = 1`, which writes through a copy. It was dropped.
 The other two were only reasoned.
+
+**Why it is a limit.** A model that wrote none of this checked each part. All three need a write outside a live block, and exactly the bytes that the program wrote are saved. So a diagnostic is missing, and no right program gets a wrong answer.
+The third needs a pointer that the section did not read from the space, since otherwise the free makes it conflict. The second alone could be closed, at the price in the table, and the same call is checked whenever its line is not busy.
+In 0.3.0 a `Ptr`'s `[]` was checked too, because it returned a proxy that saw the write. It now returns a reference, and a check there would refuse the right `&p[n]`.
 
 **Test.** `containers::a_debug_build_refuses_a_step_into_the_next_block`, expected to fail.
