@@ -5,6 +5,7 @@
 
 mod documents;
 mod durations;
+mod events;
 mod graph;
 mod modules;
 

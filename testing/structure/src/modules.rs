@@ -35,6 +35,13 @@ pub fn with_tokens(root: &Path, tokens: &str) -> Vec<String> {
     parse(root).into_iter().filter_map(name_if_it_has_them).collect()
 }
 
+/// Every path in one file, also in its macros and imports.
+pub fn paths_in(file: &Path) -> Vec<Segments> {
+    let mut found = Vec::new();
+    parse(file).iter().for_each(|item| scan_tokens(item.to_token_stream(), &[], &mut found));
+    found
+}
+
 /// All of a crate's items, with each module's in its place.
 pub fn items(root: &Path) -> Vec<Item> {
     flatten(parse(root), root.parent().unwrap())

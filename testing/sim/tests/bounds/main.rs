@@ -3,6 +3,9 @@
 //! A list can miss a table, so these tests use none. They weigh whole processes: what one frees when it is killed is all that it
 //! had on the heap. Each outage is run twice under the same load, once three times as long, and nobody may weigh more for that.
 
+#[expect(dead_code, reason = "the suite uses the rest")]
+#[path = "../suite/events.rs"]
+mod events;
 mod starts;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -11,7 +14,7 @@ use std::cell::Cell;
 use holdfast_client::{Failure, Mode, Try, send_call};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::message::{HomeRequest, MAX_CALL_BYTES, ProcedureId, ReplicaBody};
+use holdfast_wire::message::{MAX_CALL_BYTES, ProcedureId, ReplicaBody};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
@@ -240,9 +243,7 @@ fn while_a_reader_stays_open_and_a_program_is_cut_off_in_mid_commit() {
         });
         let writer = joined(world);
         world.spawn(writer, async |program| add_to(&program, &[line(ONE, 0), line(OTHER, 0)]).await);
-        let is_prepare = move |it: &Envelope| {
-            it.from == writer && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_), _))
-        };
+        let is_prepare = move |it: &Envelope| it.from == writer && events::is_any_prepare(it);
         assert!(world.run_until_sent(SECOND, is_prepare).is_some());
         world.isolate(&[writer]);
     });

@@ -10,7 +10,7 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, Snapshot};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::ids::{TryId, TryName};
-use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootReply, RootRequest};
+use holdfast_wire::message::RootRequest;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::{Message, Peer};
@@ -71,7 +71,6 @@ pub fn resume_until_it_prepares(
     is_lost: impl Fn(&Envelope) -> bool + Copy + 'static,
 ) -> (Peer, Vec<Envelope>) {
     let others = world.peers();
-    let is_any_prepare = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_), _));
     world.intercept(move |it| {
         let is_beat = matches!(it.message, Message::ToRoot(RootRequest::Beat(_)));
         is_lost(it) || !others.contains(&it.from) && (is_beat || is_any_prepare(it))
@@ -101,14 +100,9 @@ fn two_copies_prepares() -> (World, u64, [[Envelope; 2]; 2]) {
     (world, number(copy), [original, copy].map(|from| [0, 1].map(|home| find(from, home))))
 }
 
-fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else { unreachable!() };
-    prepare
-}
-
 /// As if the copy had committed something else first.
 fn make_later(prepares: &mut [Envelope; 2]) {
-    prepares.iter_mut().for_each(|envelope| prepare_in(envelope).key.order += 1);
+    prepares.iter_mut().for_each(|envelope| prepare_mut(envelope).key.order += 1);
 }
 
 #[test]
@@ -134,7 +128,7 @@ pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
     let (mut world, copy, [mut originals, mut copys]) = two_copies_prepares();
     make_later(&mut copys);
     world.deliver(&originals[0]);
-    let prepare = prepare_in(&mut originals[0]);
+    let prepare = prepare_mut(&mut originals[0]);
     let id = TryId { epoch: prepare.key.epoch, witness: 0, serial: prepare.witness.unwrap().serial };
     let asker = world.computes()[0];
     let outcome = world.perform(asker, async move |program| load::outcome(&program, id).await);
@@ -147,7 +141,9 @@ pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
 /// The one that committed may not have learnt so yet.
 #[test]
 fn a_copy_that_lost_does_not_let_the_witness_forget_the_others_commit() {
-    let acknowledges = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(0, HomeRequest::Acknowledge(acks), _) if acks.ended.contains(0));
+    let acknowledges = |envelope: &Envelope| {
+        is_to_home(envelope, 0) && acks_in(envelope).is_some_and(|acks| acks.ended.contains(0))
+    };
     let (mut world, _, snapshot, results) = about_to_commit();
     world.intercept(acknowledges);
     world.run_for(30 * MILLI);
@@ -162,9 +158,7 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     // Before the witness has logged the original's acknowledgement, and after.
     for (later, is_told) in [(30 * MILLI, true), (2 * SECOND, false)] {
         let (mut world, _, snapshot, results) = about_to_commit();
-        let is_lost = move |envelope: &Envelope| {
-            is_told && matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _))
-        };
+        let is_lost = move |envelope: &Envelope| is_told && is_acknowledgement(envelope);
         world.intercept(is_lost);
         world.run_for(later);
         assert_eq!(results.borrow()[&0], Ok(()));
@@ -200,12 +194,6 @@ fn a_copy_in_doubt_gets_its_answer_however_long_it_was_away() {
 /// Two of its threads ask, one just before the witness forgets and one just after, and the answers cross.
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
-    fn answer_in(envelope: &Envelope) -> Option<(u128, Outcome)> {
-        let Message::FromHome(_, HomeReply::Outcome(request, outcome, ..), _) = envelope.message else {
-            return None;
-        };
-        Some((request, outcome))
-    }
     let (mut world, original, snapshot, results) = about_to_commit_in(stage_with_quick_days().0);
     let id = TryId { epoch: world.epoch_of(original).unwrap(), witness: 0, serial: 0 };
     world.run_for(2 * SECOND);
@@ -213,15 +201,15 @@ fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
     world.run_for(QUICK_DAY * 3 / 4);
     assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
 
-    world.intercept(move |envelope| envelope.to == copy && answer_in(envelope).is_some());
+    world.intercept(move |envelope| envelope.to == copy && outcome_in(envelope).is_some());
     let first = world.spawn(copy, async move |program| load::outcome(&program, id).await);
-    let says_forgotten = |envelope: &Envelope| matches!(answer_in(envelope), Some((_, Outcome::Forgotten)));
+    let says_forgotten = |envelope: &Envelope| matches!(outcome_in(envelope), Some((_, Outcome::Forgotten)));
     assert!(world.run_until(QUICK_DAY / 2, |world| world.intercepted().iter().any(says_forgotten)));
     let late = world.stop_intercepting().remove(0);
-    let (request, told) = answer_in(&late).unwrap();
+    let (request, told) = outcome_in(&late).unwrap();
     assert_eq!(told, Outcome::Committed);
 
-    world.intercept(move |envelope| answer_in(envelope).is_some_and(|(answered, _)| answered == request));
+    world.intercept(move |envelope| outcome_in(envelope).is_some_and(|(answered, _)| answered == request));
     let second = world.perform(copy, async move |program| load::outcome(&program, id).await);
     assert_eq!(second, Some(Outcome::Forgotten));
     world.run_for(10 * MILLI);
@@ -297,9 +285,7 @@ fn a_copy_that_asks_long_after_its_lost_try_is_not_told_of_the_others_commit() {
     let (id, snapshot) = (id.borrow().unwrap(), world.take_snapshot(original));
     world.run_for(30 * MILLI);
     world.kill(original, Death::PowerLoss);
-    world.intercept(|envelope| {
-        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(acks), _) if acks.expired.bound() > 0)
-    });
+    world.intercept(|envelope| acks_in(envelope).is_some_and(|acks| acks.expired.bound() > 0));
     let copy = world.resume_copy(snapshot, MILLI);
     world.run_for(320 * SECOND);
     assert_eq!(world.epoch_of(copy), Some(id.epoch));
@@ -373,10 +359,8 @@ fn a_program_that_asks_while_its_commit_is_under_way_is_told_how_that_ends() {
 fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     let (mut world, original, snapshot, results) = about_to_commit();
     world.intercept(move |envelope| match envelope.message {
-        Message::ToHome(_, HomeRequest::Acknowledge(_), _) => true,
-        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..), _) => {
-            envelope.from != original
-        }
+        _ if is_acknowledgement(envelope) => true,
+        _ if is_any_prepare(envelope) || asks_witness(envelope) => envelope.from != original,
         // Or the fence might come before the copy's prepares.
         Message::ToRoot(RootRequest::Beat(_)) => envelope.from == original,
         _ => false,
@@ -384,10 +368,6 @@ fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     world.run_for(30 * MILLI);
     assert_eq!(results.borrow()[&0], Ok(()));
     let copy = world.resume_copy(snapshot, MILLI);
-    let question_in = |envelope: &Envelope| match envelope.message {
-        Message::ToHome(_, HomeRequest::AskOutcome(request, id), _) => Some((request, id)),
-        _ => None,
-    };
     assert!(world.run_until(SECOND, |world| world.intercepted().iter().any(|it| question_in(it).is_some())));
     // The coordinator's own question stays unanswered, so the commit stays under way.
     let held = world.stop_intercepting();
@@ -496,14 +476,7 @@ fn a_name_that_was_taken_in_doubt_still_serves_others_once_the_doubt_is_over() {
         world.intercept(move |envelope| {
             !drops_the_future
                 && envelope.to == program
-                && matches!(
-                    envelope.message,
-                    Message::FromHome(
-                        _,
-                        HomeReply::Vote(..) | HomeReply::Held { .. } | HomeReply::Outcome(..),
-                        _
-                    )
-                )
+                && (vote_in(envelope).is_some() || is_yes(envelope) || outcome_in(envelope).is_some())
         });
         let name = world.perform(program, async move |program| {
             if drops_the_future {
@@ -542,12 +515,7 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
         });
         assert!(world.run_until(SECOND, |_| *is_ready.borrow()));
         let snapshot = world.take_snapshot(original);
-        let is_answer = |envelope: &Envelope| {
-            matches!(
-                envelope.message,
-                Message::FromHome(_, HomeReply::Data { .. }, _) | Message::FromRoot(RootReply::Stamp { .. })
-            )
-        };
+        let is_answer = |envelope: &Envelope| is_data(envelope) || is_stamp(envelope);
         let answers = Rc::new(RefCell::new(Vec::new()));
         let its_answers = answers.clone();
         world.intercept(move |envelope| {
@@ -567,10 +535,7 @@ fn a_copy_takes_no_answer_and_no_stamp_that_was_meant_for_the_other() {
         assert!(!data.is_empty() && !stamps.is_empty());
         if mode == Mode::Writing {
             // It has asked, and its own answer is late.
-            world.intercept(move |envelope| {
-                envelope.to == copy
-                    && matches!(envelope.message, Message::FromHome(_, HomeReply::Data { .. }, _))
-            });
+            world.intercept(move |envelope| envelope.to == copy && is_data(envelope));
             assert!(world.run_until(5 * SECOND, |world| !world.intercepted().is_empty()));
             world.stop_intercepting();
         }

@@ -4,7 +4,7 @@ use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, Shipment, SlotPart};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, Shipment, SlotPart};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::{GroupId, HomeId, Message, Peer};
@@ -48,11 +48,7 @@ pub fn a_deposed_leader_cannot_poison_a_cache() {
     world.cut(&links);
     world.pause(deposed);
     // `a` gets stamps, but the news of the new leader is late.
-    world.intercept(move |envelope| {
-        envelope.to == a
-            && envelope.from != deposed
-            && !matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. }))
-    });
+    world.intercept(move |envelope| envelope.to == a && envelope.from != deposed && !is_stamp(envelope));
     write(&mut world, b, Y, 100);
     world.resume(deposed);
 

@@ -6,7 +6,6 @@ use holdfast_client::{Copied, Copier, Failure, Mode, Port, joined, outcome};
 use holdfast_sim::world::Death;
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::ids::TryId;
-use holdfast_wire::message::HomeRequest;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
@@ -75,8 +74,7 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
     assert_eq!(commit(&mut world, doubter, attempt), Err(Failure::Unknown));
     world.pause(doubter);
     // From now on it is as if each program crashed just before it could acknowledge its outcomes.
-    world
-        .intercept(|envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _)));
+    world.intercept(is_acknowledgement);
     let fullness = |world: &World| world.node(0).unwrap().status(false).fullness;
     loop {
         // The limit, a sixteenth more, and a tenth for each of the two programs whose records may be unpacked.
@@ -165,8 +163,7 @@ fn with_one_node_full_of_outcomes() -> World {
     world.kill(Peer::Node(2), Death::Killed);
     world.start(2);
     await_whole(&mut world);
-    world
-        .intercept(|envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _)));
+    world.intercept(is_acknowledgement);
     let is_refused = |_| {
         let peer = world.attach();
         let has_joined = joins(&mut world, peer);

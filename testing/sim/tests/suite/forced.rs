@@ -29,14 +29,14 @@ fn stage_three_homes() -> (World, Peer) {
     (world, a)
 }
 
-fn tell_root(world: &mut World, from: Peer, request: RootRequest) {
+fn tell_root(world: &mut World, from: Peer, message: Message) {
     let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(request) });
+    world.deliver(&Envelope { from, to: root, message });
 }
 
 /// From home 1 to home 2.
 fn order_y_moved(world: &mut World, from: Peer) {
-    tell_root(world, from, RootRequest::MoveSlot { slot: 1, to: 2 });
+    order_move(world, from, 1, 2);
 }
 
 fn has_y_moved(world: &World) -> bool {
@@ -240,11 +240,7 @@ fn a_forced_root_starts_above_the_times_that_the_nodes_have_noted() {
     let mut world = force_a_stale_root(6);
     world.run_for(SECOND);
     let newcomer = world.attach();
-    tell_root(&mut world, newcomer, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::ZERO });
-    let stamp_in = |envelope: &Envelope| match &envelope.message {
-        Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => Some(grant.stamp.time()),
-        _ => None,
-    };
+    tell_root(&mut world, newcomer, forged_ask_for_stamp(Time::ZERO));
     let granted = world.run_until_sent(5 * SECOND, move |it| it.to == newcomer && stamp_in(it).is_some());
     let stamp = granted.as_ref().and_then(stamp_in).expect("the root serves");
     assert!(stamp > MISSED_TIME, "{stamp:?}");
@@ -261,9 +257,9 @@ fn force_a_stale_root(reached: NodeId) -> World {
     let (mut world, a) = stage_three_homes();
     write(&mut world, a, W, 1);
     world.kill(Peer::Node(2), Death::Killed);
-    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: MISSED_TIME });
+    tell_root(&mut world, a, forged_ask_for_stamp(MISSED_TIME));
     world.run_for(SECOND);
-    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: MISSED_TIME });
+    tell_root(&mut world, a, forged_ask_for_stamp(MISSED_TIME));
     world.run_for(SECOND);
     write(&mut world, a, W, 2);
     world.run_for(5 * MILLI);
@@ -293,7 +289,7 @@ fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
 fn a_forced_home_serves_no_slot_that_may_yet_be_found_elsewhere() {
     let (mut world, a) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
-    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    order_move(&mut world, a, 0, 2);
     assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
     write(&mut world, a, X, 10);
     (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
@@ -310,7 +306,7 @@ fn a_forced_home_serves_no_slot_that_may_yet_be_found_elsewhere() {
 fn stage_slot_at_a_lost_home() -> World {
     let (mut world, a) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
-    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    order_move(&mut world, a, 0, 2);
     assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
     write(&mut world, a, X, 10);
     world.run_for(SECOND);
@@ -355,7 +351,7 @@ fn forcing_the_root_takes_back_no_written_slot_that_is_moving_on() {
     assert_y_is_not_written(&mut world);
     world.intercept(|it| led_of(it, 2).is_some_and(|led| !led.given.is_empty()));
     let operator = world.attach();
-    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 0 });
+    order_move(&mut world, operator, 1, 0);
     assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
     lose_all_power(&mut world);
     world.stop_intercepting();
@@ -537,7 +533,7 @@ fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on()
     world.intercept(
         |it| matches!(&it.message, Message::ToHome(_, HomeRequest::Load(part), _) if part.part > 0),
     );
-    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 1, to: 1 });
+    order_move(&mut world, a, 1, 1);
     world.run_for(SECOND);
     lose_all_power(&mut world);
     assert!(!world.stop_intercepting().is_empty());
@@ -668,7 +664,7 @@ fn a_slot_that_is_given_on_above_the_roots_ceiling_outlasts_the_root() {
         subscriber: Subscriber::of(1),
     };
     world.deliver(&Envelope { from: writer, to: report.from, message: vouched(1, ask) });
-    tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
+    order_move(&mut world, writer, 1, 0);
     let show_view = |world: &mut World| {
         let view = RootReply::Hearsay(Box::new(world.view().unwrap().clone()));
         world.deliver(&Envelope { from: report.to, to: report.from, message: Message::FromRoot(view) });
@@ -712,7 +708,7 @@ fn a_census_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
     order_y_moved(&mut world, a);
     assert!(world.run_until(2 * SECOND, has_y_moved));
     write(&mut world, a, Y, 2);
-    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    order_move(&mut world, a, 0, 2);
     assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
     lose_all_power(&mut world);
     let disks =
@@ -751,7 +747,7 @@ fn read_y_after_a_move_from_the_wrong_home_is_called_off(are_homes_lost: bool) -
     force_root_from_node_2(&mut world, if are_homes_lost { 9 } else { 3 });
     world.run_for(2 * SECOND);
     let operator = world.attach();
-    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 0 });
+    order_move(&mut world, operator, 1, 0);
     force_home_0(&mut world);
 
     swap_disks(&mut world, disks);
@@ -885,7 +881,7 @@ fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that
     assert_eq!(status_of(&world, 1).prepared, 1, "{}", world.describe());
 
     let operator = world.attach();
-    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 1 });
+    order_move(&mut world, operator, 1, 1);
     world.run_for(SECOND);
     world.stop_intercepting();
     assert!(world.run_until(10 * SECOND, |world| !has_y_moved(world)));
@@ -978,8 +974,7 @@ fn a_forced_root_does_not_believe_a_survivor_that_has_yet_to_hear_of_it() {
     lose_all_power(&mut world);
     force_root_from_node_2(&mut world, 3);
     world.run_for(SECOND);
-    let Message::ToRoot(request) = report.message else { unreachable!() };
-    tell_root(&mut world, report.from, request);
+    tell_root(&mut world, report.from, report.message);
     start_all(&mut world, 3..9);
     force_home_0(&mut world);
     give_the_word(&mut world, &[5]);
@@ -1080,7 +1075,7 @@ fn stage_home_2_away() -> World {
     world.kill(Peer::Node(2), Death::Killed);
     write(&mut world, a, W, 3);
     write(&mut world, a, 5 * Y, 4);
-    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 5, to: 1 });
+    order_move(&mut world, a, 5, 1);
     assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[5] == 1)));
     world.run_for(SECOND);
     (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
@@ -1434,8 +1429,6 @@ fn nor_is_the_abort_for_a_lost_vote() {
     let (mut world, mut late) = force_away_a_vote_in_doubt();
     late.retain(|it| is_decision(it, 0));
     world.stop_intercepting();
-    let is_testimony =
-        |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _));
     world.intercept(move |it| is_testimony(it) || matches!(it.message, Message::PassOn(..)));
     world.run_for(SECOND);
     let mut answers = world.intercepted().to_vec();

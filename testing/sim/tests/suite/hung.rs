@@ -7,9 +7,8 @@ use std::time::Duration;
 use holdfast_client::{Failure, Mode, Port, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, Micros, SECOND, World};
-use holdfast_wire::message::HomeReply;
+use holdfast_wire::Peer;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::{Message, Peer};
 
 use crate::stage::*;
 
@@ -94,8 +93,7 @@ fn a_claim_lapses_although_its_try_still_waits_for_an_answer() {
         let pace = start_job(&mut world, [b, b]);
         let mut attempt = world.perform(a, async |program| reach_try(&program, 2).await);
         world.intercept(move |envelope| {
-            envelope.to == a
-                && matches!(envelope.message, Message::FromHome(home, HomeReply::Data { .. }, _) if home == deaf_to)
+            envelope.to == a && is_data(envelope) && is_from_home(envelope, deaf_to)
         });
         world.spawn(a, async move |_| {
             attempt.retry().await.unwrap();

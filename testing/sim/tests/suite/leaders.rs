@@ -11,8 +11,8 @@ use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{
-    Decision, HomeReply, HomeRequest, Participant, Prepare, Refusal, ReplicaBody, RootReply, RootRequest,
-    Testimony, Vote,
+    Decision, HomeRequest, Participant, Prepare, Refusal, ReplicaBody, RootReply, RootRequest, Testimony,
+    Vote,
 };
 use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::outcome::Outcome;
@@ -25,27 +25,8 @@ fn stage_apart() -> (World, Peer, Peer) {
     stage_with(Setup::new(6, 2, 3).on_machines(3))
 }
 
-fn is_inquiry(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. }, _))
-}
-
-fn is_testimony(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _))
-}
-
-fn is_report(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }, _))
-}
-
 fn is_pulse(envelope: &Envelope) -> bool {
     matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_)))
-}
-
-fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else {
-        panic!("no prepare")
-    };
-    prepare
 }
 
 /// Lets the first such envelope pass, and no repeat of it.
@@ -75,7 +56,7 @@ fn half_prepared(world: &mut World, peer: Peer) -> Envelope {
 fn the_leaders_votes_are_enough() {
     let (mut world, a, _) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|envelope| is_report(envelope) || is_settling(envelope));
+    world.intercept(|envelope| is_logged_yes(envelope) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }
 
@@ -94,7 +75,7 @@ fn nobody_reports_a_yes_that_follows_a_change_of_members() {
     let mut attempt = blind_write(&mut world, a, X, 1);
     let job = world.spawn(a, async move |_| attempt.commit().await);
     assert!(world.run_until_sent(20 * MILLI, |envelope| is_prepare(envelope, 0)).is_some());
-    assert!(world.run_until_sent(50 * MILLI, is_report).is_none());
+    assert!(world.run_until_sent(50 * MILLI, is_logged_yes).is_none());
     world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.finish(job), Ok(()));
 }
@@ -131,9 +112,7 @@ fn a_yes_is_not_followed_by_a_no_once_its_epoch_is_long_gone() {
     world.pause(a);
     world.run_for(10 * SECOND);
     world.deliver(&prepare);
-    let is_no = |envelope: &Envelope| {
-        matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_)), _))
-    };
+    let is_no = |envelope: &Envelope| matches!(vote_in(envelope), Some(Vote::No(_)));
     assert!(world.run_until_sent(SECOND, is_no).is_none());
 }
 
@@ -165,10 +144,7 @@ fn a_try_is_settled_as_committed_only_when_every_participant_has_said_yes() {
     let (mut world, a, b) = stage_with(Setup::new(5, 3, 3));
     let mut attempt = write_both(&mut world, a);
     put(&mut attempt, 2 * Y, 1);
-    world.intercept(|envelope| {
-        is_prepare(envelope, 2)
-            || matches!(envelope.message, Message::ToHome(2, HomeRequest::Inquire { .. }, _))
-    });
+    world.intercept(|envelope| is_prepare(envelope, 2) || (is_inquiry(envelope) && is_to_home(envelope, 2)));
     let job = world.spawn(a, async move |_| attempt.commit().await);
     world.run_for(2 * SECOND);
     assert!(!job.is_done());
@@ -180,11 +156,11 @@ fn a_try_is_settled_as_committed_only_when_every_participant_has_said_yes() {
 #[test]
 fn only_a_node_may_testify() {
     let (mut world, a, b) = stage();
-    let key = prepare_in(&mut half_prepared(&mut world, a)).key;
+    let key = prepare_mut(&mut half_prepared(&mut world, a)).key;
     world.intercept(is_settling);
     world.run_for(SECOND);
-    let testimony = HomeRequest::Testimony { key, from: 0, testimony: Testimony::Prepared(Time(1)) };
-    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: vouched(1, testimony) });
+    let message = forged_testimony(1, key, 0, Testimony::Prepared(Time(1)));
+    world.deliver(&Envelope { from: b, to: Peer::Node(2), message });
     world.run_for(10 * MILLI);
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
@@ -216,8 +192,8 @@ fn a_decision_below_the_proposal_does_not_change_the_past() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let mut envelope = world.stop_intercepting().remove(0);
-    let Message::ToHome(_, HomeRequest::Decide(key, _), _) = envelope.message else { unreachable!() };
-    envelope.message = vouched(0, HomeRequest::Decide(key, Decision::Commit(Time(1))));
+    let (key, _) = decision_in(&envelope).unwrap();
+    envelope.message = forged_decision(0, key, Decision::Commit(Time(1)));
     world.deliver(&envelope);
     assert_eq!(world.perform(b, async move |_| get(&mut reader, 5 * Z).await), Ok(0));
 }
@@ -239,14 +215,9 @@ fn a_prepare_that_makes_no_sense_is_refused() {
     for spoil in spoilers {
         let (mut world, a, _) = stage();
         let mut envelope = half_prepared(&mut world, a);
-        spoil(prepare_in(&mut envelope));
+        spoil(prepare_mut(&mut envelope));
         world.deliver(&envelope);
-        let is_refusal = |envelope: &Envelope| {
-            matches!(
-                envelope.message,
-                Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed)), _)
-            )
-        };
+        let is_refusal = |envelope: &Envelope| vote_of(envelope, 0) == Some(Vote::No(Refusal::Malformed));
         assert!(world.run_until_sent(10 * MILLI, is_refusal).is_some());
     }
 }
@@ -335,9 +306,7 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    let is_read =
-        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Read(..), _));
-    forbid_repeats(&mut world, is_read);
+    forbid_repeats(&mut world, |it| is_read(it) && is_to_home(it, 0));
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
     world.deliver(&decision);
@@ -366,10 +335,7 @@ fn a_watch_is_not_kept_for_ever() {
         matches!(envelope.message, Message::ToHome(_, HomeRequest::Watch { .. }, _))
     });
     world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
-    let is_answer = |envelope: &Envelope| {
-        matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }, _))
-    };
-    assert!(world.run_until_sent(2 * SECOND, is_answer).is_some());
+    assert!(world.run_until_sent(2 * SECOND, is_confirmation).is_some());
 }
 
 #[test]
@@ -485,16 +451,11 @@ fn a_home_that_was_not_forced_on_names_its_proposal_when_it_inquires() {
     half_prepared(&mut world, b);
     world.kill(b, Death::Killed);
     let inquiry = world.run_until_sent(SECOND, is_inquiry).expect("home 1 settles the try");
-    let Message::ToHome(_, HomeRequest::Inquire { proposal, .. }, _) = inquiry.message else {
-        unreachable!()
-    };
-    assert!(proposal < Time::MAX);
+    assert!(inquirers_proposal(&inquiry).unwrap() < Time::MAX);
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Result<Outcome, Failure> {
-    forbid_repeats(world, |envelope| {
-        matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..), _))
-    });
+    forbid_repeats(world, asks_witness);
     world.perform(peer, async move |mut program| client::outcome(&mut program, id).await)
 }
 
@@ -564,8 +525,7 @@ fn only_the_witness_tells_an_outcome() {
     world.run_for(10 * MILLI);
     let Message::ToHome(0, question, _) = world.intercepted()[0].message.clone() else { unreachable!() };
     world.deliver(&Envelope { from: b, to: Peer::Node(2), message: vouched(1, question) });
-    let is_answer =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Outcome(..), _));
+    let is_answer = |envelope: &Envelope| outcome_in(envelope).is_some();
     assert!(world.run_until_sent(SECOND, is_answer).is_none());
 }
 

@@ -6,12 +6,13 @@ use std::rc::Rc;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::{Claim, HomeReply, HomeRequest, RootReply, RootRequest, When};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, RootRequest, When};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
 
-use crate::stage::{self, fail_over, get, is_decision, open_and_get, put, run, stage, stage_with, write};
+use crate::events::*;
+use crate::stage::{self, fail_over, get, open_and_get, put, run, stage, stage_with, write};
 
 const LINE: u64 = LINE_BYTES as u64;
 /// Two words on home 0 and one on home 1, in pages that the stage has not read whole.
@@ -68,23 +69,23 @@ async fn increment(attempt: &mut Try<Program>, at: u64) -> Result<(), Failure> {
 }
 
 /// Counts the messages that are sent from now on, and lets them pass.
-fn count(world: &mut World, is_counted: impl Fn(&Message) -> bool + 'static) -> Rc<Cell<u32>> {
+fn count(world: &mut World, is_counted: impl Fn(&Envelope) -> bool + 'static) -> Rc<Cell<u32>> {
     let count = Rc::new(Cell::new(0));
     let counter = count.clone();
     world.intercept(move |envelope| {
-        counter.set(counter.get() + u32::from(is_counted(&envelope.message)));
+        counter.set(counter.get() + u32::from(is_counted(envelope)));
         false
     });
     count
 }
 
-fn is_about_caching(message: &Message) -> bool {
-    match message {
-        Message::ToHome(_, HomeRequest::Read(_, read), _) => read.subscriber.is_some(),
-        Message::ToHome(_, HomeRequest::Prepare(prepare), _) => prepare.kept.is_some(),
-        Message::ToHome(_, HomeRequest::AskChanges { .. } | HomeRequest::FetchAhead(_), _) => true,
-        _ => false,
-    }
+fn is_about_caching(envelope: &Envelope) -> bool {
+    read_in(envelope).is_some_and(|read| read.subscriber.is_some())
+        || prepare_in(envelope).is_some_and(|prepare| prepare.kept.is_some())
+        || matches!(
+            envelope.message,
+            Message::ToHome(_, HomeRequest::AskChanges { .. } | HomeRequest::FetchAhead(_), _)
+        )
 }
 
 fn is_notice(envelope: &Envelope) -> bool {
@@ -232,8 +233,7 @@ fn a_try_moves_up_without_a_round_trip_where_notices_vouch_for_its_reads() {
     world.run_for(SECOND);
     look(&mut world, a, Z);
     warm(&mut world, a, Y);
-    let confirmations =
-        count(&mut world, |it| matches!(it, Message::ToHome(_, HomeRequest::Confirm { .. }, _)));
+    let confirmations = count(&mut world, asks_to_confirm);
     assert_eq!(world.perform(a, async move |_| get(&mut old, Y).await), Ok(1));
     assert_eq!(confirmations.get(), 0);
 }
@@ -352,8 +352,7 @@ fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
     world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
     world.pause(deposed);
     world.intercept(move |it| {
-        let is_stamp = matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }));
-        it.to == behind && !is_stamp && !matches!(it.message, Message::FromHome(..))
+        it.to == behind && !is_stamp(it) && !matches!(it.message, Message::FromHome(..))
     });
     deposed
 }
@@ -513,9 +512,8 @@ fn a_long_walk_that_loses_near_its_start_keeps_to_the_cache_and_shuts_no_reader_
     for _ in 0..8 {
         commit_informed(&mut world, a, async |attempt| walk(attempt, 100).await.unwrap());
     }
-    let exclusive_claims = count(&mut world, |message| {
-        matches!(message, Message::ToHome(_, HomeRequest::Read(_, read), _)
-            if matches!(read.when, When::Latest { claim: Claim::Exclusive, .. }))
+    let exclusive_claims = count(&mut world, |it| {
+        read_in(it).is_some_and(|read| matches!(read.when, When::Latest { claim: Claim::Exclusive, .. }))
     });
     let round_trips = world.perform(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);

@@ -4,7 +4,7 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::message::{HomeReply, HomeRequest, RootReply, RootRequest};
+use holdfast_wire::message::{HomeRequest, RootReply, RootRequest};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{Message, Peer};
 
@@ -112,9 +112,7 @@ fn a_cached_page_that_has_moved_is_not_fetched_again_and_again() {
         assert_eq!(read(world, a, [Y, first, first + PAGE_BYTES as u64]), Ok([0; 3]));
     };
     (1..3).for_each(|nth| read_new_pages(&mut world, nth));
-    world.intercept(|envelope| {
-        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Read(_, read), _) if read.extents[0].page == 0)
-    });
+    world.intercept(|envelope| read_in(envelope).is_some_and(|read| read.extents[0].page == 0));
     (3..6).for_each(|nth| read_new_pages(&mut world, nth));
     assert_eq!(world.intercepted().len(), 0);
 }
@@ -289,8 +287,7 @@ fn a_read_that_waits_for_a_frozen_slot_leaves_no_claim_behind() {
     // The retry's map is old, so it fails and releases its claims while its read of the frozen slot still waits.
     let fetched = world.perform(a, async move |_| retry.prefetch(&[(gone, 8), (Z, 8)]).await);
     assert_eq!(fetched, Err(Failure::Conflict(None)));
-    let is_thawed =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Data { .. }, _));
+    let is_thawed = |envelope: &Envelope| is_data(envelope) && is_from_home(envelope, 0);
     assert!(world.run_until_sent(SECOND, is_thawed).is_some());
 
     let written = world.perform(b, async |program| {

@@ -7,8 +7,7 @@ use holdfast_client::{Mode, Try};
 use holdfast_known::known_issue;
 use holdfast_sim::world::{Job, Limp, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
-use holdfast_wire::message::HomeRequest;
-use holdfast_wire::{GroupId, Message, Peer};
+use holdfast_wire::{GroupId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -172,7 +171,7 @@ fn a_slow_home_is_asked_less_often_about_each_of_many_tries() {
         for &program in &programs {
             [X, Y].into_iter().for_each(|at| write(&mut world, program, at, 1));
         }
-        world.intercept(|it| matches!(it.message, Message::ToHome(1, ..)));
+        world.intercept(|it| is_to_home(it, 1));
         for nth in 0..tries {
             world.spawn(programs[nth as usize % programs.len()], async move |program| {
                 let mut attempt = program.begin(Mode::Writing);
@@ -182,8 +181,7 @@ fn a_slow_home_is_asked_less_often_about_each_of_many_tries() {
         }
         world.run_for(2 * SECOND);
         let held = world.stop_intercepting();
-        let inquiries =
-            held.iter().filter(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Inquire { .. }, _)));
+        let inquiries = held.iter().filter(|it| is_inquiry(it));
         inquiries.count() as u64 / tries
     });
     println!("{alone} inquiries about one try, and {in_a_crowd} about each of many");

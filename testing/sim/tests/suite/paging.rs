@@ -4,9 +4,9 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::seed::{Options, run_all};
 use holdfast_sim::world::Job;
 use holdfast_sim::{MILLI, Micros, Seen, Setup, World};
-use holdfast_wire::message::HomeRequest;
-use holdfast_wire::{Message, Peer};
+use holdfast_wire::Peer;
 
+use crate::events::is_read;
 use crate::seeds::{SEEDS, threads};
 use crate::stage::{X, Z, commit, fail_over, get, open_and_get, put, read, run, stage_with, write};
 
@@ -39,7 +39,7 @@ fn reads_of_a_cold_page_share_one_fault_and_are_answered_by_its_page_in() {
     }
     // No repeat of a read gets through, so only the parked ones can be answered.
     world.run_for(DELAY / 2);
-    world.intercept(|envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Read(..), _)));
+    world.intercept(is_read);
     world.run_for(DELAY / 2 - MILLI);
     assert!(!jobs.iter().any(Job::is_done));
     world.run_for(DELAY + 8 * MILLI);

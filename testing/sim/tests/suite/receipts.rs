@@ -31,14 +31,10 @@ fn commit_write(world: &mut World, peer: Peer, at: u64) -> TryId {
     id
 }
 
-fn is_acknowledgement(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_), _))
-}
-
 fn was_acknowledged(world: &World, id: TryId) -> bool {
     world.intercepted().iter().any(|envelope| {
-        matches!(&envelope.message, Message::ToHome(home, HomeRequest::Acknowledge(acks), _)
-            if *home == id.witness && acks.ended.contains(id.serial))
+        is_to_home(envelope, id.witness)
+            && acks_in(envelope).is_some_and(|acks| acks.ended.contains(id.serial))
     })
 }
 
@@ -79,7 +75,7 @@ fn a_program_that_knows_of_its_fence_lets_no_outcome_of_that_epoch_expire() {
     world.run_for(200 * SECOND);
     assert!(was_acknowledged(&world, id));
     for envelope in world.intercepted() {
-        let Message::ToHome(_, HomeRequest::Acknowledge(acks), _) = &envelope.message else { unreachable!() };
+        let acks = acks_in(envelope).unwrap();
         assert!(acks.epoch != id.epoch || !acks.expired.contains(id.serial));
     }
 }
@@ -115,8 +111,8 @@ fn an_abort_does_not_deny_a_copy_that_commits_under_the_same_id() {
     world.run_for(10 * MILLI);
     world.pause(a);
     world.stop_intercepting();
-    let Message::ToHome(_, HomeRequest::Prepare(mut prepare), _) = first.message else { unreachable!() };
-    let to_witness = |request| Envelope { from: a, to: first.to, message: vouched(0, request) };
+    let mut prepare = prepare_in(&first).unwrap().clone();
+    let to_witness = |message| Envelope { from: a, to: first.to, message };
 
     world.intercept(is_settling);
     let asking = world.spawn(b, async move |program| load::outcome(&program, id).await);
@@ -124,13 +120,13 @@ fn an_abort_does_not_deny_a_copy_that_commits_under_the_same_id() {
     world.stop_intercepting();
 
     world.intercept(|envelope| is_raft(envelope, "appended") || is_settling(envelope));
-    world.deliver(&to_witness(HomeRequest::Decide(prepare.key, Decision::Abort)));
+    world.deliver(&to_witness(forged_decision(0, prepare.key, Decision::Abort)));
     world.run_for(10 * MILLI);
     world.intercepted().to_vec().iter().for_each(|envelope| world.deliver(envelope));
     world.run_for(10 * MILLI);
     prepare.key.order += 1;
     prepare.participants = prepare.participants.iter().filter(|it| it.home == 0).collect();
-    world.deliver(&to_witness(HomeRequest::Prepare(prepare)));
+    world.deliver(&to_witness(forged_prepare(0, prepare)));
     world.deliver(&question);
     world.run_for(10 * MILLI);
     world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
@@ -165,7 +161,7 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
     world.deliver(&Envelope { from: Peer::Node(0), to: envelope.to, message });
     world.run_for(50 * MILLI);
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &mut envelope.message else { unreachable!() };
+    let prepare = prepare_mut(&mut envelope);
     let mut ops = OpsBuilder::default();
     ops.push(Op::Add { page: 0, start: 0, delta: 1 });
     prepare.ops = ops.finish();

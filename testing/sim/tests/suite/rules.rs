@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, load};
-use holdfast_wire::message::{HomeRequest, RaftMessage, ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::message::{RaftMessage, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::status::Standing;
@@ -87,9 +87,6 @@ pub fn a_deposed_leader_does_not_deny_its_successors_yes() {
     assert!(sleeper.iter().any(|it| it.group == GroupId::Home(0) && it.standing == Standing::Leading));
     world.deliver(&inquiry.expect("home 1 settles the try"));
     world.resume(deposed);
-    let is_testimony = |envelope: &Envelope| {
-        matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }, _))
-    };
     let testimony = world.run_until_sent(100 * MILLI, is_testimony);
     assert!(testimony.is_none(), "it cannot know: {testimony:?}");
     world.stop_intercepting();

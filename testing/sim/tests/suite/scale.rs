@@ -15,6 +15,7 @@ use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::events::is_to_home;
 use crate::stage::{await_removal, await_whole, resize, run};
 
 const RECORD_BYTES: usize = 256;
@@ -386,7 +387,7 @@ fn a_home_that_is_a_second_late_does_not_make_all_ask_all_for_their_marks() {
     let (mut world, _) = start(Setup { held_commits: Some(8), ..large(9, 1, 36) }, 9, 160, 1_000);
     world.oracle = None;
     let is_ask = |it: &Message| matches!(it, Message::ToHome(_, HomeRequest::AskMark { .. }, _));
-    world.intercept(move |it| matches!(it.message, Message::ToHome(1, ..)) || is_ask(&it.message));
+    world.intercept(move |it| is_to_home(it, 1) || is_ask(&it.message));
     world.run_for(1200 * MILLI);
     let asks = world.intercepted().iter().filter(|it| is_ask(&it.message)).count();
     assert!(asks < 36 * 36, "{asks} asks");

@@ -161,9 +161,7 @@ fn time_is_cut_after_the_old_homes_last_commit() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    let Message::ToHome(_, HomeRequest::Decide(_, Decision::Commit(time)), _) = decision.message else {
-        unreachable!()
-    };
+    let Some((_, Decision::Commit(time))) = decision_in(&decision) else { unreachable!() };
     world.deliver(&decision);
     order_move(&mut world, a, 0, 1);
     assert!(arrives(&mut world, 0, 1, SECOND));

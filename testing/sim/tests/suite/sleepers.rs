@@ -9,7 +9,7 @@ use holdfast_client::executor::{ExecutorConfig, Procedures, Ran, Workspace, exec
 use holdfast_client::{Failure, Mode, Sent, Try, send_call};
 use holdfast_sim::world::{Envelope, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::{Call, HomeRequest, ProcedureId};
+use holdfast_wire::message::{Call, ProcedureId};
 use holdfast_wire::space::RUN_BYTES;
 use holdfast_wire::{Epoch, GroupId, Message, Peer};
 
@@ -133,7 +133,7 @@ fn raise(world: &mut World, caller: Peer) -> Job<bool> {
 }
 
 fn is_batch_of(envelope: &Envelope, epoch: Epoch) -> bool {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &envelope.message else { return false };
+    let Some(prepare) = prepare_in(envelope) else { return false };
     prepare.batch.as_ref().is_some_and(|batch| prepare.key.epoch == epoch || batch.callers.contains(&epoch))
 }
 

@@ -6,12 +6,13 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootRequest, Vote};
+use holdfast_wire::message::{ReplicaBody, RootRequest};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::view::orders::Duty;
-use holdfast_wire::voucher::Voucher;
 use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
+
+pub use crate::events::*;
 
 /// How long after it has left, or its copies are found out, a program is fenced.
 pub const FENCE_NOTICE: u64 = 2_250 * holdfast_sim::MILLI;
@@ -186,40 +187,11 @@ pub fn commit(world: &mut World, peer: Peer, mut attempt: Try<Program>) -> Resul
     world.perform(peer, async move |_| attempt.commit().await)
 }
 
-/// A request of the test's own making, with a voucher for whatever time it names.
-pub fn vouched(home: HomeId, request: HomeRequest) -> Message {
-    let voucher = Voucher::of(request.followed_time());
-    Message::ToHome(home, request, voucher)
-}
-
-pub fn is_prepare(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(envelope.message, Message::ToHome(to, HomeRequest::Prepare(_), _) if to == home)
-}
-
-pub fn is_decision(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(envelope.message, Message::ToHome(to, HomeRequest::Decide(..), _) if to == home)
-}
-
-pub fn is_yes(envelope: &Envelope) -> bool {
-    matches!(
-        envelope.message,
-        Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. }, _)
-    )
-}
-
 /// Whether it is Raft's message of this kind, about home 0.
 pub fn is_raft(envelope: &Envelope, kind: &str) -> bool {
     let Message::Replica(message) = &envelope.message else { return false };
     message.group == GroupId::Home(0)
         && matches!(&message.body, ReplicaBody::Raft(raft) if raft_kind(raft) == kind)
-}
-
-/// Whether it asks anybody to settle a try.
-pub fn is_settling(envelope: &Envelope) -> bool {
-    matches!(
-        envelope.message,
-        Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..), _)
-    )
 }
 
 /// Hands copies of old prepares to every node, and fails the test if any is accepted.

@@ -252,10 +252,7 @@ fn lose_slow_tries(world: &mut World, peer: Peer, slow_tries: u32, each: Micros)
 fn stage_an_upload(world: &mut World, peer: Peer, slow_tries: u32) -> Job<Result<(), Failure>> {
     let mut attempt = lose_slow_tries(world, peer, slow_tries, 9 * SECOND);
     write_much(&mut attempt).unwrap();
-    world.intercept(move |it| {
-        it.from == peer
-            && matches!(it.message, Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::Barrier(_), _))
-    });
+    world.intercept(move |it| it.from == peer && (is_any_prepare(it) || is_barrier(it)));
     let commit = world.spawn(peer, async move |_| attempt.commit().await);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     commit
@@ -467,7 +464,7 @@ fn a_backup_crosses_a_narrow_link() {
 fn a_large_read_that_is_lost_is_asked_again() {
     for (lost_for, limit) in [(100 * MILLI, 400 * MILLI), (500 * MILLI, 450 * MILLI)] {
         let (mut world, a, _) = roomy(3, 6, 0);
-        world.intercept(|it| matches!(it.message, Message::ToHome(_, HomeRequest::Read(..), _)));
+        world.intercept(is_read);
         let body = async |it: &mut Try<Program>| it.read(0, &mut vec![0; 768 << 10]).await;
         let read = world.spawn(a, async move |program| run(&program, Mode::ReadOnly, body).await);
         world.run_for(lost_for);
@@ -497,9 +494,7 @@ fn a_starved_section_keeps_its_claims_while_its_renewals_are_held_up() {
     let (mut world, a, _) = beside_a_quick_one();
     let mut attempt = lose_slow_tries(&mut world, a, 6, 11 * SECOND);
     world.run_for(200 * MILLI);
-    world.intercept(move |it| {
-        it.from == a && matches!(it.message, Message::ToHome(_, HomeRequest::Renew(_), _))
-    });
+    world.intercept(move |it| it.from == a && is_renewal(it));
     world.run_for(2 * SECOND);
     assert!(!world.stop_intercepting().is_empty());
     assert_eq!(world.perform(a, async move |_| attempt.commit().await), Ok(()));
@@ -990,7 +985,7 @@ fn a_wait_sees_a_change_since_the_last_one_whose_watch_another_home_has_lost() {
 fn a_long_wait_asks_each_home_once_a_second_and_repeats_a_lost_watch() {
     let (mut world, a, b) = stage();
     let is_watch = |it: &Envelope| matches!(it.message, Message::ToHome(_, HomeRequest::Watch { .. }, _));
-    let is_at_home_1 = move |it: &Envelope| is_watch(it) && matches!(it.message, Message::ToHome(1, ..));
+    let is_at_home_1 = move |it: &Envelope| is_watch(it) && is_to_home(it, 1);
     world.intercept(is_at_home_1);
     let wait = world.spawn(a, async |program| {
         read_x_and_y(&program).await.wait_for_change(Duration::from_secs(60)).await

@@ -3,8 +3,7 @@
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::{HomeReply, HomeRequest, RootReply};
-use holdfast_wire::{Message, Peer};
+use holdfast_wire::Peer;
 
 use crate::fences::is_fenced;
 use crate::stage::*;
@@ -25,7 +24,7 @@ fn stage_transfer(mut setup: Setup) -> (World, Peer, Peer, Try<Program>) {
 }
 
 fn trails(envelope: &Envelope) -> bool {
-    matches!(&envelope.message, Message::ToHome(_, HomeRequest::Prepare(prepare), _) if prepare.trails)
+    prepare_in(envelope).is_some_and(|prepare| prepare.trails)
 }
 
 /// Returns once one home has said yes, while the root's stamps are lost.
@@ -34,7 +33,7 @@ fn commit_without_stamps(
     peer: Peer,
     mut attempt: Try<Program>,
 ) -> Job<Result<(), Failure>> {
-    world.intercept(|it| matches!(it.message, Message::FromRoot(RootReply::Stamp { .. })));
+    world.intercept(is_stamp);
     let job = world.spawn(peer, async move |_| attempt.commit().await);
     assert!(world.run_until_sent(90 * MILLI, is_yes).is_some(), "no prepare went ahead of the stamp");
     job
@@ -79,7 +78,7 @@ fn a_sleeper_that_commits_after_its_fence_never_sends_its_last_prepare() {
     let paused_at = world.now();
     world.pause(a);
     assert!(world.run_until(10 * SECOND, is_fenced));
-    world.intercept(|it| trails(it) || matches!(it.message, Message::FromHome(_, HomeReply::Vote(..), _)));
+    world.intercept(|it| trails(it) || vote_in(it).is_some());
     world.thaw(a, paused_at);
     let job = world.spawn(a, async move |_| attempt.commit().await);
     let is_any_prepare = |it: &Envelope| is_prepare(it, 0) || is_prepare(it, 1);

@@ -4,7 +4,6 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk};
-use holdfast_wire::message::RootReply;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::{GroupId, Message, Peer};
 
@@ -187,10 +186,7 @@ pub fn trap_07_a_deposed_leader_cannot_mislead_a_reader() {
     let reader = world.spawn(a, async |program| get(&mut program.begin(Mode::ReadOnly), X).await);
     // First the reader hears only the deposed leader. Then it gets a true stamp, but still no news of home 0.
     world.run_for(100 * MILLI);
-    world.intercept(move |envelope| {
-        let is_stamp = matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. }));
-        envelope.to == a && envelope.from != deposed && !is_stamp
-    });
+    world.intercept(move |envelope| envelope.to == a && envelope.from != deposed && !is_stamp(envelope));
     world.run_for(300 * MILLI);
     world.stop_intercepting();
     assert_eq!(world.finish(reader), Ok(1));

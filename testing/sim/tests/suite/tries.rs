@@ -9,8 +9,8 @@ use std::time::Duration;
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, SECOND, World};
-use holdfast_wire::message::{HomeReply, MAX_TRY_BYTES};
-use holdfast_wire::{Message, Peer, Time};
+use holdfast_wire::message::MAX_TRY_BYTES;
+use holdfast_wire::{Peer, Time};
 
 use crate::stage::*;
 
@@ -176,15 +176,11 @@ fn a_try_that_has_lost_is_not_confirmed_and_does_not_wait() {
 fn a_confirmation_that_falls_short_confirms_nothing() {
     let (mut world, a, _) = stage();
     let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    world.intercept(|envelope| {
-        matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }, _))
-    });
+    world.intercept(is_confirmation);
     let job = world.spawn(a, async move |_| attempt.confirm_current().await);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     let mut answer = world.stop_intercepting().remove(0);
-    let Message::FromHome(_, HomeReply::Confirmed { until, .. }, _) = &mut answer.message else {
-        unreachable!()
-    };
+    let until = confirmed_until_mut(&mut answer);
     *until = until.at_most(Time::of_stamp(1));
     world.deliver(&answer);
     assert_eq!(world.finish(job), Err(Failure::Conflict(None)));

@@ -4,19 +4,11 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryKey;
-use holdfast_wire::message::{Acks, HomeReply, HomeRequest, Refusal, RootReply, Vote};
+use holdfast_wire::message::{Acks, Refusal, Vote};
 use holdfast_wire::outcome::Outcome;
-use holdfast_wire::{GroupId, Message, Peer};
+use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
-
-fn is_report(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }, _))
-}
-
-fn asks_witness(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..), _))
-}
 
 #[test]
 fn a_yes_needs_reports_from_a_quorum_of_different_nodes() {
@@ -28,7 +20,7 @@ fn a_yes_needs_reports_from_a_quorum_of_different_nodes() {
         attempt.commit().await
     });
     world.run_for(20 * MILLI);
-    let reports: Vec<_> = world.stop_intercepting().into_iter().filter(is_report).collect();
+    let reports: Vec<_> = world.stop_intercepting().into_iter().filter(is_logged_yes).collect();
     assert_eq!(reports.len(), 3);
     (0..3).for_each(|_| world.deliver(&reports[0]));
     world.run_for(MILLI);
@@ -71,7 +63,7 @@ fn a_silent_witness_is_asked_again_but_not_flooded() {
 #[test]
 fn a_commit_without_a_stamp_fails_by_its_deadline() {
     let (mut world, a, _) = stage();
-    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. })));
+    world.intercept(is_stamp);
     let attempt = write_both(&mut world, a);
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unavailable(GroupId::Root)));
 }
@@ -126,22 +118,15 @@ fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
     world.run_for(SECOND);
     world.perform(a, async |program| load::join(&program).await);
     let attempt = write_both(&mut world, a);
-    let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
-    world.deliver(&Envelope { from: Peer::Node(0), to: a, message: Message::from_home(0, refusal) });
+    let refusal = forged_vote(0, TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
+    world.deliver(&Envelope { from: Peer::Node(0), to: a, message: refusal });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }
 
-fn acks_in(envelope: &Envelope) -> Option<&Acks> {
-    if let Message::ToHome(0, HomeRequest::Acknowledge(acks), _) = &envelope.message {
-        Some(acks)
-    } else {
-        None
-    }
-}
-
 fn next_acks(world: &mut World, from: Peer, within: u64) -> Option<Acks> {
-    let envelope =
-        world.run_until_sent(within, move |envelope| envelope.from == from && acks_in(envelope).is_some());
+    let envelope = world.run_until_sent(within, move |envelope| {
+        envelope.from == from && is_acknowledgement(envelope) && is_to_home(envelope, 0)
+    });
     envelope.as_ref().and_then(acks_in).cloned()
 }
 
@@ -188,7 +173,7 @@ fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
     let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
     let acks =
         Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended, doubted: [].into() };
-    let message = vouched(0, HomeRequest::Acknowledge(Box::new(acks)));
+    let message = forged_acks(0, acks);
     world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
     world.run_for(2 * SECOND);
     let newcomer = world.attach();

@@ -3,7 +3,7 @@
 use holdfast_client::outcome;
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
-use holdfast_wire::message::{RootReply, RootRequest};
+use holdfast_wire::message::RootRequest;
 use holdfast_wire::outcome::Outcome;
 
 use super::*;
@@ -22,7 +22,7 @@ fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
     let prepare = hold_a_prepare(&mut world, worker);
     part_home_2_from_the_root(&mut world);
     world.intercept(move |it| {
-        let is_to_home_2 = matches!(it.message, Message::ToHome(2, _, _));
+        let is_to_home_2 = is_to_home(it, 2);
         it.to == caller && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
     world.detach(worker);
@@ -99,7 +99,7 @@ fn what_a_procedure_saw_of_a_fence_closes_the_homes_for_its_executors_process() 
     let prepare = hold_a_prepare(&mut world, worker);
     part_home_2_from_the_root(&mut world);
     world.intercept(move |it| {
-        let is_to_home_2 = matches!(it.message, Message::ToHome(2, _, _));
+        let is_to_home_2 = is_to_home(it, 2);
         it.to == executor && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
     });
     world.detach(worker);
@@ -128,7 +128,7 @@ fn stage_shared_word() -> (World, [Peer; 3], Looker, Envelope) {
 #[test]
 fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home() {
     let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
-    world.intercept(move |it| it.from == caller && matches!(it.message, Message::ToHome(2, _, _)));
+    world.intercept(move |it| it.from == caller && is_to_home(it, 2));
     world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
@@ -141,20 +141,18 @@ fn a_procedure_does_not_read_a_word_from_before_a_fence_without_closing_its_home
 #[test]
 fn nor_if_its_executor_was_still_catching_up_with_an_earlier_call() {
     let (mut world, [worker, caller, executor], looker, prepare) = stage_shared_word();
-    let is_answer =
-        move |it: &Envelope| it.to == executor && matches!(it.message, Message::FromHome(2, _, _));
-    let is_from_caller =
-        move |it: &Envelope| it.from == caller && matches!(it.message, Message::ToHome(2, _, _));
+    let is_answer = move |it: &Envelope| it.to == executor && is_from_home(it, 2);
+    let is_from_caller = move |it: &Envelope| it.from == caller && is_to_home(it, 2);
     world.intercept(move |it| is_answer(it) || is_from_caller(it));
     assert_eq!(looker.look(&mut world, caller, Y), None);
-    world.intercept(move |it| is_answer(it) || matches!(it.message, Message::ToHome(2, _, _)));
+    world.intercept(move |it| is_answer(it) || is_to_home(it, 2));
     world.detach(worker);
     assert!(world.run_until(100 * MILLI, is_fenced));
     write(&mut world, executor, X, 7);
     looker.dithers.set(true);
     assert_eq!(looker.look(&mut world, caller, W), None);
     let held = world.stop_intercepting();
-    world.intercept(|it| matches!(it.message, Message::ToHome(2, _, _)));
+    world.intercept(|it| is_to_home(it, 2));
     held.iter().filter(|it| is_answer(it)).for_each(|answer| world.deliver(answer));
     world.run_for(20 * MILLI);
     assert_ne!(looker.seen.get(), Some(5), "nothing has reached home 2 since the fence");
@@ -205,7 +203,7 @@ fn nor_from_the_moment_of_its_callers_fence() {
         assert_eq!(looker.look(&mut world, caller, W), Some(5));
         world.run_for(20 * MILLI);
         // Or the executor's own visits would close the home.
-        world.intercept(move |it| is_held(it) || matches!(it.message, Message::ToHome(2, _, _)));
+        world.intercept(move |it| is_held(it) || is_to_home(it, 2));
         assert!(world.run_until(P3_BOUND, is_fenced));
         if let Some(prepare) = world.intercepted().iter().find(|it| is_batch(it, 2)).cloned() {
             batches += 1;
@@ -222,8 +220,7 @@ fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
     world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
     world.pause(deposed);
     world.intercept(move |it| {
-        let is_stamp = matches!(it.message, Message::FromRoot(RootReply::Stamp { .. }));
-        it.to == behind && !is_stamp && !matches!(it.message, Message::FromHome(..))
+        it.to == behind && !is_stamp(it) && !matches!(it.message, Message::FromHome(..))
     });
     deposed
 }

@@ -123,9 +123,7 @@ fn a_section_that_is_older_than_a_call_is_not_queued_behind_it() {
     };
     world.run_until_sent(SECOND, is_recall).expect("the older section recalls the line");
     let keep = world.stop_intercepting().remove(0);
-    world.intercept(move |it| {
-        it.to == older && matches!(it.message, Message::FromHome(_, HomeReply::Queued(_), _))
-    });
+    world.intercept(move |it| it.to == older && is_queued(it));
     world.deliver(&keep);
     assert_eq!(world.finish(read), Ok(0));
     assert!(world.intercepted().is_empty(), "the oldest section was queued");

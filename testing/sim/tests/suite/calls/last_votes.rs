@@ -3,15 +3,10 @@
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
 use holdfast_wire::GroupId;
-use holdfast_wire::message::{Prepare, Vote};
+use holdfast_wire::message::Vote;
 
 use super::lost_homes::{send_raise, spawn_raise};
 use super::*;
-
-fn prepare_in(envelope: &Envelope) -> Option<&Prepare> {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &envelope.message else { return None };
-    Some(prepare)
-}
 
 fn is_last_prepare(envelope: &Envelope) -> bool {
     prepare_in(envelope).and_then(|it| it.batch.as_ref()).is_some_and(|batch| batch.votes_last)
@@ -74,7 +69,7 @@ enum Fault {
 fn hold_up(world: &mut World, moment: Moment) -> Vec<Envelope> {
     let is_held = move |it: &Envelope| match moment {
         Moment::FirstIsAsked => is_batch(it, 1),
-        Moment::FirstHasVoted => is_yes(it) && matches!(it.message, Message::FromHome(1, _, _)),
+        Moment::FirstHasVoted => is_yes(it) && is_from_home(it, 1),
         Moment::LastIsAsked => is_last_prepare(it),
         Moment::LastHasLogged => is_raft(it, "append"),
         Moment::LastHasVoted => is_yes(it) || is_answer(it),
@@ -163,8 +158,8 @@ fn the_last_voter_commits_no_earlier_than_the_first_has_proposed() {
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     let (mut early, y) = open_and_get(&mut world, reader, Mode::ReadOnly, Y);
     world.stop_intercepting().iter().for_each(|it| world.deliver(it));
-    let proposal_of = |it: &Envelope| match it.message {
-        Message::FromHome(1, HomeReply::Vote(_, Vote::Yes(proposal)), _) => Some(proposal),
+    let proposal_of = |it: &Envelope| match vote_of(it, 1) {
+        Some(Vote::Yes(proposal)) => Some(proposal),
         _ => None,
     };
     world.intercept(move |it| proposal_of(it).is_some() || is_last_prepare(it));

@@ -81,7 +81,7 @@ fn gather_two_that_share_a_home(world: &mut World, caller: Peer) -> (Job<Answer>
 }
 
 fn is_to_home_1(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::ToHome(1, _, _))
+    is_to_home(envelope, 1)
 }
 
 #[test]

@@ -287,8 +287,7 @@ fn is_handing_out(envelope: &Envelope) -> bool {
 }
 
 fn is_batch(envelope: &Envelope, home: HomeId) -> bool {
-    matches!(&envelope.message, Message::ToHome(to, HomeRequest::Prepare(prepare), _)
-        if *to == home && prepare.batch.is_some())
+    is_to_home(envelope, home) && prepare_in(envelope).is_some_and(|prepare| prepare.batch.is_some())
 }
 
 fn is_answer(envelope: &Envelope) -> bool {

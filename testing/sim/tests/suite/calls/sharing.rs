@@ -84,7 +84,7 @@ fn a_section_that_waits_for_a_line_which_an_older_call_keeps_is_queued() {
     let call = send_about_x(&mut world, executor, WALK);
     world.run_for(100 * MILLI);
     write(&mut world, other, Y, 1);
-    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Queued(_), _)));
+    world.intercept(is_queued);
     let section = world.spawn(other, async |program| get(&mut program.begin(Mode::Writing), Z + 8).await);
     // The section's stamp comes first.
     world.run_for(60 * MILLI + 2 * gathering::LATENCY);

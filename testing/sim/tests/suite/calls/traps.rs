@@ -104,12 +104,8 @@ fn await_fence(world: &mut World, epoch: Epoch) {
 }
 
 fn await_vote(world: &mut World) -> Vote {
-    let is_vote =
-        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(..), _));
-    match world.run_until_sent(SECOND, is_vote).expect("the home votes").message {
-        Message::FromHome(_, HomeReply::Vote(_, vote), _) => vote,
-        _ => unreachable!(),
-    }
+    let sent = world.run_until_sent(SECOND, |it| vote_in(it).is_some());
+    sent.as_ref().and_then(vote_in).expect("the home votes")
 }
 
 fn await_outcome(world: &mut World) -> CallOutcome {
@@ -333,8 +329,7 @@ pub fn so_it_does_at_one_that_cannot_hear_the_root() {
     let (mut world, _, caller, _) = warm(stage_with(crate::fences::nine_without_notice().on_machines(3)));
     let (mut prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, false);
     assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
-    let Message::ToHome(_, HomeRequest::Prepare(inside), _) = &mut prepare.message else { unreachable!() };
-    inside.lease = holdfast_wire::Time::MAX;
+    prepare_mut(&mut prepare).lease = holdfast_wire::Time::MAX;
     world.deliver(&prepare);
     assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
     world.stop_intercepting();

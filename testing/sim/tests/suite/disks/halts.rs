@@ -1013,17 +1013,16 @@ fn a_halt_holds_for_a_third_replica_that_is_a_commit_ahead_of_the_log() {
     let commit = scene.commits.len() - 1;
     scene.world.run_for(20 * MILLI);
 
-    let is_decision = |it: &Envelope| matches!(it.message, Message::ToHome(0, HomeRequest::Decide(..), _));
-    scene.world.intercept(move |it| is_decision(it) || is_settling(it));
+    scene.world.intercept(|it| is_decision(it, 0) || is_settling(it));
     scene.world.perform(scene.peer, async move |program| {
         let mut attempt = program.begin(Mode::Writing);
         [place(commit, 0) + 64, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
         assert_eq!(attempt.commit().await, Ok(()));
     });
     scene.world.run_for(60 * MILLI);
-    let decision = scene.world.intercepted().iter().find(|it| is_decision(it)).unwrap().clone();
+    let decision = scene.world.intercepted().iter().find(|it| is_decision(it, 0)).unwrap().clone();
     assert_eq!(decision.to, Peer::Node(ahead));
-    scene.world.intercept(move |it| is_decision(it) || is_settling(it) || it.from == Peer::Node(ahead));
+    scene.world.intercept(move |it| is_decision(it, 0) || is_settling(it) || it.from == Peer::Node(ahead));
     scene.world.deliver(&decision);
     scene.world.run_for(5 * MILLI);
     scene.world.pause(Peer::Node(ahead));

@@ -16,7 +16,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::identity::generation;
-use holdfast_wire::message::{CompareMessage, HomeRequest, RepairMessage, ReplicaBody};
+use holdfast_wire::message::{CompareMessage, RepairMessage, ReplicaBody};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
