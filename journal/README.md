@@ -41,8 +41,10 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [serials](decisions/serials.md): telling a collection from whatever has its address later, old ones included
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
+- [timelines](decisions/timelines.md): a stamp is no identity, so the root names each past at random
 - [forgetful-voters](decisions/forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bugs/rejected-majority.md)
 - [upgrades](decisions/upgrades.md): one level for the whole cluster, raised in two steps
+- [third-level](decisions/third-level.md): what a release that no longer speaks level 1 had to learn
 - [release](decisions/release.md): what is packed, and how it is tested
 - [staging-under-load](runs/staging-under-load.md): tests of commands that failed on a crowded machine
 - [switches](decisions/switches.md): four that are off by default, and trade no speed

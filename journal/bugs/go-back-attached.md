@@ -1,11 +1,7 @@
 ---
-status: open
-kind: wrong
-summary: A snapshot or a try that stays open while every node is put back to a snapshot of its volume can read parts of both histories. So can a recent section that begins before the root has answered its program again.
-workaround: Stop every program first, as [the steps](../../docs/operations/failures.md#going-back-to-snapshots) say.
-tests: [`nor_does_a_snapshot`](../../crates/holdfast/tests/sections/going_back.rs)
+status: fixed
 ---
-# go-back-attached: a program that stays attached while all nodes go back reads two histories (partly open)
+# go-back-attached: a program that stays attached while all nodes go back reads two histories
 
 **Found by.** A model testing the operator's tools.
 
@@ -19,7 +15,7 @@ If the clock was set back, or the new term is lower, the cache ignores the notic
 That was not enough: beside a busy second program, one run in eight was still torn. Stamps recur too, and a cached page may hold for the new stamp with no notice. The root starts above a program's own stamps, but a home may have promised it more, and a read-only key's times are not followed.
 No home is ever ahead of the root. So a stamp that is no later than one which a node had vouched for before the ask shows that the nodes have gone back, and the program empties its cache.
 
-**What is open.** A snapshot or a try that is open throughout mixes what it has read with what the nodes now have. Both are true of its stamp, in different histories.
+**What that left open.** A snapshot or a try that is open throughout mixes what it has read with what the nodes now have. Both are true of its stamp, in different histories.
 The nodes cannot tell going back from a power loss, so only the program could. Three prototypes expired every open snapshot at some sign of it. Each ran three times on one node, with the same result each time.
 
 | the sign | a key that may write | a read-only key | after an ordinary restart |
@@ -34,6 +30,8 @@ The third is no sign of going back. It ends snapshots at each restart of a singl
 A sure sign needs a random name for each term of the root, which its log keeps and each answer of a home carries. That changes the log and the messages, and was not built.
 A program whose epoch the nodes no longer know may also be refused until it attaches anew. The steps now say to stop every program.
 
-**Tests.** `nothing_that_was_cached_outlasts_the_nodes_going_back` and `nor_does_what_was_cached_for_stamps_that_recur`; and `nor_does_a_snapshot`, which is expected to fail.
+**What fixed it.** [Timelines](../decisions/timelines.md), from level 3. Snapshots of level 2 have none, so the steps still say to stop every program before going back to those.
+
+**Tests.** `going_back::` on real processes, `timelines::` in the simulator, and the model `timelines`.
 
 **Cost.** Up to 7 more bytes for each place in a feed that a message names: one in an answer that subscribes, and in a notice two and one for each change.

@@ -14,6 +14,7 @@
 //! | [`tenures`] | of a node's directories, exactly the current one counts as a whole disk | |
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
+//! | [`timelines`] | no try mixes two pasts when every node goes back to a snapshot | |
 //! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
@@ -36,6 +37,7 @@ pub mod reads;
 pub mod recovery;
 pub mod stamps;
 pub mod tenures;
+pub mod timelines;
 
 mod steps;
 mod verdict;

@@ -20,6 +20,7 @@ pub mod executor;
 mod last_resort;
 mod leaps;
 mod port;
+mod recent;
 mod shared;
 mod slow_log;
 mod stats;

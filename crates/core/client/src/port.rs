@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
     BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, Plan, ProcedureId,
@@ -124,6 +125,8 @@ pub(super) struct Caller {
     pub number: TryNo,
     /// The epoch in which it began.
     pub epoch: Epoch,
+    /// And the timeline.
+    pub timeline: TimelineId,
     pub age: Age,
     pub role: Role,
     /// The section's last try lost a line to another section, and not to a failover or a moving slot.
@@ -137,10 +140,11 @@ pub(super) struct Caller {
 }
 
 impl Caller {
-    pub fn new(number: TryNo, epoch: Epoch, age: Age, role: Role) -> Caller {
+    pub fn new(number: TryNo, epoch: Epoch, timeline: TimelineId, age: Age, role: Role) -> Caller {
         Caller {
             number,
             epoch,
+            timeline,
             age,
             role,
             was_beaten: false,

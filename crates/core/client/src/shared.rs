@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use holdfast_wire::activity::Tally;
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
 use holdfast_wire::levels::InForce;
 use holdfast_wire::space::{PageNo, slot_of};
@@ -15,6 +16,7 @@ use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{Moved, View};
 
+use crate::attached_history::AttachedHistory;
 use crate::cache::Freshness;
 use crate::last_resort::LastResort;
 use crate::port::{self, Failure, Port, Task, TryNo};
@@ -57,7 +59,9 @@ pub struct Shared {
     claim_interval_us: AtomicU64,
     claimed_at: Mutex<Now>,
     last_resort: Mutex<LastResort>,
-    pub(super) cache: Arc<Cache>,
+    /// That of the slot map's cache, for looking up without the lock.
+    timeline: AtomicU32,
+    pub(super) history: Arc<AttachedHistory>,
     pub(super) freshness: Freshness,
     pub(super) tally: CachePadded<Tally>,
     pub(super) timers: Timers,
@@ -66,11 +70,13 @@ pub struct Shared {
     pub totals: Totals,
 }
 
-/// The epoch and the map that a try begins under, and keeps. Its alignment keeps it off the cache line of its count of references.
+/// The epoch, the map and the cache that a try begins under, and keeps. Its alignment keeps it off the cache line of its count of references.
 #[derive(Clone, Debug)]
 #[repr(align(128))]
 pub(super) struct SlotMap {
     pub epoch: Epoch,
+    /// It also says in which timeline the try runs.
+    pub cache: Arc<Cache>,
     /// For each witness, the serial of the epoch's next id.
     pub serials: Arc<[AtomicU64]>,
     pub slots: Vec<HomeId>,
@@ -81,11 +87,12 @@ pub(super) struct SlotMap {
 }
 
 impl SlotMap {
-    fn new(epoch: Epoch, view: &View) -> SlotMap {
+    fn new(epoch: Epoch, view: &View, cache: Arc<Cache>) -> SlotMap {
         let serials = view.homes.iter().map(|_| AtomicU64::new(0)).collect();
         let moved_until = view.moved.values().map(|moved| moved.since).max().unwrap_or_default();
         SlotMap {
             epoch,
+            cache,
             serials,
             slots: view.slots.clone(),
             map_version: view.map_version,
@@ -96,7 +103,8 @@ impl SlotMap {
 
     /// This epoch's slot map for a read-only try: `newest`'s map, less the moves that came after the stamp.
     pub fn as_of(self: &Arc<SlotMap>, stamp: Time, newest: &SlotMap) -> Arc<SlotMap> {
-        if self.map_version == newest.map_version && stamp >= self.moved_until {
+        let is_current = self.map_version == newest.map_version && stamp >= self.moved_until;
+        if is_current || !Arc::ptr_eq(&self.cache, &newest.cache) {
             return self.clone();
         }
         let mut slot_map = SlotMap { epoch: self.epoch, serials: self.serials.clone(), ..newest.clone() };
@@ -118,7 +126,9 @@ impl SlotMap {
 impl Shared {
     pub(super) fn new(view: &View, cache: Arc<Cache>, timers: Timers, slow_log: Option<SlowLog>) -> Shared {
         Shared {
-            slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))).into(),
+            timeline: AtomicU32::new(cache.timeline.0),
+            history: cache.history.clone(),
+            slot_map: RwLock::new(Arc::new(SlotMap::new(0, view, cache))).into(),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
             epochs: Mutex::default(),
@@ -138,7 +148,6 @@ impl Shared {
             claim_interval_us: AtomicU64::new(0),
             last_resort: Mutex::default(),
             claimed_at: Mutex::new(Now::ZERO),
-            cache,
             freshness: Freshness::new(view.homes.len()),
             tally: CachePadded::default(),
             timers,
@@ -159,7 +168,7 @@ impl Shared {
 
     /// The first name of the history that the program has attached to, or 0.
     pub fn origin(&self) -> u64 {
-        self.cache.history.origin()
+        self.history.origin()
     }
 
     /// It has no epoch, and asks for none until it may forget some of its [records](crate::Config::most_record_bytes).
@@ -209,10 +218,38 @@ impl Shared {
 
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
         self.epochs().insert(epoch);
-        self.cache.note_epoch(epoch);
-        *self.slot_map.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(SlotMap::new(epoch, view));
+        let cache = self.cache();
+        cache.note_epoch(epoch);
+        *self.slot_map.write().unwrap_or_else(PoisonError::into_inner) =
+            Arc::new(SlotMap::new(epoch, view, cache));
         self.copy_slots(view);
         self.epoch.store(epoch, Release);
+    }
+
+    /// The timeline that new tries run in. Those of another can only fail, or end with what they have read.
+    #[inline]
+    pub fn timeline(&self) -> TimelineId {
+        TimelineId(self.timeline.load(Acquire))
+    }
+
+    /// That timeline's cache.
+    pub fn cache(&self) -> Arc<Cache> {
+        self.slot_map().cache.clone()
+    }
+
+    /// The epoch's ids go on where they were.
+    pub(super) fn enter_timeline(&self, view: &View, cache: Arc<Cache>) {
+        self.latest.store(0, Release);
+        let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);
+        if let Some(epoch) = self.epoch() {
+            cache.note_epoch(epoch);
+        }
+        self.timeline.store(cache.timeline.0, Release);
+        *slot_map = Arc::new(SlotMap {
+            serials: slot_map.serials.clone(),
+            ..SlotMap::new(slot_map.epoch, view, cache)
+        });
+        self.copy_slots(view);
     }
 
     pub(super) fn end_epoch(&self) {
@@ -253,8 +290,10 @@ impl Shared {
             (view.computes.keys().copied().collect(), view.next_epoch);
         let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);
         if slot_map.map_version != view.map_version {
-            *slot_map =
-                Arc::new(SlotMap { serials: slot_map.serials.clone(), ..SlotMap::new(slot_map.epoch, view) });
+            *slot_map = Arc::new(SlotMap {
+                serials: slot_map.serials.clone(),
+                ..SlotMap::new(slot_map.epoch, view, slot_map.cache.clone())
+            });
             self.copy_slots(view);
         }
     }
@@ -263,24 +302,17 @@ impl Shared {
         Time(self.latest.load(Acquire))
     }
 
-    pub(super) fn learn_time(&self, time: Time) {
+    pub(super) fn learn_time(&self, time: Time, cache: &Cache) {
         if time > self.latest() {
             self.latest.fetch_max(time.0, Release);
-            self.note_seen(time);
+            cache.note_seen(time);
         }
     }
 
     /// How far a read without a stamp raises its home's clock: past every [fence](holdfast_wire::lease) whose aftermath has reached
     /// this process, through whichever coordinator or try.
-    pub(super) fn latest_seen(&self) -> Time {
-        self.latest().max(Time::of_stamp(self.cache.stamps_seen.load(Acquire)))
-    }
-
-    pub(super) fn note_seen(&self, time: Time) {
-        self.cache.leaps.note_seen(time);
-        if time.stamp_count() > self.cache.stamps_seen.load(Acquire) {
-            self.cache.stamps_seen.fetch_max(time.stamp_count(), Release);
-        }
+    pub(super) fn latest_seen(&self, cache: &Cache) -> Time {
+        self.latest().max(cache.latest_stamp_seen())
     }
 
     pub(super) fn new_try(&self) -> TryNo {
@@ -327,9 +359,10 @@ impl Shared {
         *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
     }
 
-    /// When the root last answered after all its nodes may have been down. They may have gone back to snapshots meanwhile.
+    /// When the root last answered after all its nodes may have been down. They may have gone back to snapshots meanwhile, and
+    /// without a timeline nothing else shows that.
     #[inline]
-    pub fn root_returned_at(&self) -> Now {
+    pub(super) fn root_returned_at(&self) -> Now {
         Now::from_nanos(self.root_returned_at.load(Relaxed))
     }
 

@@ -224,16 +224,13 @@ impl Relay {
         for (peer, Listener { address, view_version }) in std::mem::take(&mut self.listeners) {
             let latest = pulse.latest;
             let after = self.briefings.begin_after(peer, view_version, view.version, &self.timers, now);
+            let voucher = Voucher::of(latest.time()).within(view.timeline);
             let view = self.recent.update_after(view, after);
             let suspects = pulse.suspects.clone();
             let reply = match peer {
-                Peer::Compute(_) => RootReply::Beaten {
-                    latest,
-                    voucher: Voucher::of(latest.time()),
-                    view,
-                    usual_delay: pulse.usual_delay,
-                    suspects,
-                },
+                Peer::Compute(_) => {
+                    RootReply::Beaten { latest, voucher, view, usual_delay: pulse.usual_delay, suspects }
+                }
                 Peer::Node(_) => {
                     let readers = pulse.readers.clone();
                     let settled = pulse.settled.clone();

@@ -52,6 +52,21 @@ pub struct Admission {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History(SmallVec<[u64; 2]>);
 
+/// Tells apart the pasts that one [`History`] has if all its nodes are put back to snapshots. Stamps, terms, epochs and the view's
+/// versions all recur then. The root draws a new one whenever that may have happened, from level 3 on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineId(pub u32);
+
+impl TimelineId {
+    /// Until the root has logged its first.
+    pub const NONE: TimelineId = TimelineId(0);
+
+    /// Never [`TimelineId::NONE`].
+    pub fn drawn_from(random: u64) -> TimelineId {
+        TimelineId((random as u32).max(1))
+    }
+}
+
 /// What another history is to ours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kinship {

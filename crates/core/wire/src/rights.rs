@@ -107,7 +107,7 @@ fn rank_at_root(request: &RootRequest) -> Rank {
             Purpose::Program => Rank::Program,
             Purpose::Restore { .. } => Rank::Operator,
         },
-        AskStamp { .. } | Beat(_) | Leave(_) | Prove { .. } => Rank::ReadOnly,
+        AskStamp { .. } | Beat(_) | Leave(_) | Prove { .. } | SkipEpochs { .. } => Rank::ReadOnly,
         // They move leaders.
         Findings(_) => Rank::Program,
         MoveSlot { .. } | Order(_) => Rank::Operator,

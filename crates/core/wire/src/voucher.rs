@@ -8,24 +8,31 @@
 //! A node drops a request whose time the voucher does not cover, as if it were lost. Only nodes make vouchers, for the root's
 //! stamps and for times that they have followed, so by induction no home is ever ahead of the root.
 //!
+//! A voucher also names the [timeline](TimelineId) that its time belongs to. Neither side takes a message of another.
+//!
 //! The check word has no key. It stops accidents, and not a writer who means harm. A read-only key's vouchers count for nothing:
 //! the node checks its times with the root.
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::TimelineId;
 use crate::time::Time;
 
 /// So that most vouchers take two bytes.
 const CHECK_BITS: u32 = 14;
 /// The largest prime that fits the check word. No change of one or two bits keeps a multiple of it one.
 const MODULUS: u64 = 16_381;
+/// From here on are the vouchers that cover nothing, whichever timeline is taken out of them.
+const NO_COVER: u64 = u64::MAX << (CHECK_BITS + u32::BITS);
 
 /// A node's word that the root has got as far as some stamp: the stamp's count, and then a check word that makes the whole a
 /// multiple of a prime. A later one is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Vouched(pub u64);
 
-/// A [`Vouched`] as it travels, less the count of the time in its message.
+/// A [`Vouched`] as it travels: the timeline, and then the check word of the time in its message.
+///
+/// A program of release 0.3 sends the whole `Vouched`, less that time's count. So it names a timeline only at level 3.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher(pub(crate) u64);
 
@@ -52,7 +59,7 @@ impl Vouched {
     pub fn voucher_for(self, time: Time) -> Voucher {
         match unchecked(time) {
             0 => Voucher::NONE,
-            count => Voucher(self.0.checked_sub(count).unwrap_or(u64::MAX)),
+            count => Voucher(self.0.checked_sub(count).map_or(u64::MAX, |rest| rest % MODULUS)),
         }
     }
 }
@@ -67,10 +74,31 @@ impl Voucher {
         Voucher((MODULUS - unchecked(time) % MODULUS) % MODULUS)
     }
 
+    /// The same, for a message of this timeline.
+    #[inline]
+    #[must_use]
+    pub fn within(self, timeline: TimelineId) -> Voucher {
+        Voucher(self.0 | u64::from(timeline.0) << CHECK_BITS)
+    }
+
+    /// The timeline that it names.
+    #[inline]
+    pub fn timeline(self) -> TimelineId {
+        TimelineId((self.0 >> CHECK_BITS) as u32)
+    }
+
+    /// What it was before [`Voucher::within`].
+    #[inline]
+    #[must_use]
+    pub fn without(self, timeline: TimelineId) -> Voucher {
+        Voucher(self.0 ^ u64::from(timeline.0) << CHECK_BITS)
+    }
+
     /// What it says beside the time in its message. None if either has changed.
     #[inline]
     pub fn beside(self, time: Time) -> Option<Vouched> {
-        unchecked(time).checked_add(self.0).map(Vouched).filter(|vouched| vouched.is_intact())
+        let word = Some(self.0).filter(|&word| word < NO_COVER)?;
+        unchecked(time).checked_add(word).map(Vouched).filter(|vouched| vouched.is_intact())
     }
 
     /// Whether it shows that every stamp from now on is later than `time`.
@@ -95,6 +123,17 @@ mod tests {
             let covers = |time| latest.voucher_for(time).covers(time);
             assert!(covers(Time::ZERO) && covers(Time::of_stamp(count / 2)) && covers(next.previous()));
             assert!(!covers(next) && latest.0 < vouched(next).0);
+        }
+    }
+
+    #[test]
+    fn a_timeline_changes_nothing_of_what_a_voucher_covers() {
+        let (time, latest) = (Time::of_stamp(7), vouched(Time::of_stamp(1 << 40)));
+        for timeline in [0, 1, u32::MAX].map(TimelineId) {
+            let voucher = latest.voucher_for(time).within(timeline);
+            assert!(voucher.timeline() == timeline && voucher.without(timeline).covers(time));
+            let ahead = Time::of_stamp(1 << 41);
+            assert!(!latest.voucher_for(ahead).within(timeline).without(timeline).covers(ahead));
         }
     }
 

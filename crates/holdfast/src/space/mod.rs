@@ -37,7 +37,6 @@ pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input,
 pub use self::heap::{Allocation, Foresight};
 use self::load::sweeper::Sweeper;
 pub use self::section::Section;
-use self::snapshot::RecentMoment;
 pub use self::snapshot::Snapshot;
 use crate::lane::{FORKED, Lane, LanePort};
 use crate::lock::lock;
@@ -100,7 +99,6 @@ pub(crate) struct Attachment {
     cache: Arc<Cache>,
     timeout_us: Arc<AtomicU64>,
     pub(crate) sweeper: Sweeper,
-    recent: RecentMoment,
     pub(crate) first_lane: Arc<Lane>,
     more_lanes: Box<[OnceLock<Arc<Lane>>]>,
     /// How many of those somebody has set about starting.
@@ -149,7 +147,6 @@ impl Space {
             calls: Calls::default(),
             lookouts: Default::default(),
             sweeper: Sweeper::default(),
-            recent: RecentMoment::default(),
             first_lane: Lane::start(
                 &cluster,
                 config(&cluster, &options),

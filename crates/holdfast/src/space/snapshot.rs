@@ -2,13 +2,10 @@
 //!
 //! They all run on the first lane, whose clock and slot map the stamp belongs with.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use holdfast_client::{Mode, Moment, Port};
-use holdfast_wire::{Now, Time};
 
 use super::calls::refuse_in_procedure;
 use crate::lane::LanePort;
@@ -39,30 +36,6 @@ pub(super) struct Fixed {
 pub(super) enum AsOf {
     Snapshot(Fixed),
     Recent,
-}
-
-/// The latest moment that [`Space::run_recent`] has taken.
-///
-/// The two halves may come from different tries. That does no harm, since a later stamp has all the commits of an earlier one.
-#[derive(Default)]
-pub(super) struct RecentMoment {
-    stamp: AtomicU64,
-    /// Zero before the first.
-    asked_at_ns: AtomicU64,
-}
-
-impl RecentMoment {
-    fn get(&self) -> Option<Moment> {
-        let asked_at = Now::from_nanos(self.asked_at_ns.load(Acquire));
-        (!asked_at.is_zero()).then(|| Moment { stamp: Time(self.stamp.load(Acquire)), asked_at })
-    }
-
-    /// `before`: its stamp before this one was asked for. That is the later one only if the nodes have gone back since.
-    fn advance(&self, before: u64, moment: Moment) {
-        let Time(new) = moment.stamp;
-        _ = self.stamp.fetch_update(Release, Acquire, |kept| (kept < new || kept == before).then_some(new));
-        self.asked_at_ns.fetch_max(moment.asked_at.as_nanos() as u64, Release);
-    }
 }
 
 impl Space {
@@ -98,9 +71,7 @@ impl Space {
     /// [`Space::begin_recent`] as a future, for any runtime.
     pub async fn begin_recent_async(&self, max_age: Duration) -> Result<AsyncSection> {
         let mut section = self.begin_as_of(Some(AsOf::Recent))?;
-        let returned_at = self.0.first_lane.shared.root_returned_at();
-        let will_do = |&moment: &Moment| section.age_of(moment) < max_age && moment.asked_at >= returned_at;
-        match self.0.recent.get().filter(will_do) {
+        match section.attempt.recent_moment().filter(|&moment| section.age_of(moment) < max_age) {
             Some(moment) => section.attempt.read_as_of(moment),
             None => section.choose_moment().await?,
         }
@@ -118,7 +89,7 @@ impl Space {
 
 impl Snapshot {
     /// Runs a body that only reads. If the snapshot has expired by the time that the body ends, the result is [`Error::Expired`].
-    /// So it is if a home has had to drop the old versions that the body needs.
+    /// So it is if a home has had to drop the old versions that the body needs, or if most of the root has restarted.
     pub fn run<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
         self.begin()?.run(body)
     }
@@ -139,8 +110,9 @@ impl Snapshot {
     /// [`Snapshot::begin`] for an async section. It never waits.
     pub fn begin_async(&self) -> Result<AsyncSection> {
         let mut section = self.space.begin_as_of(Some(AsOf::Snapshot(self.fixed)))?;
+        section.check_age()?;
         section.attempt.read_as_of(self.fixed.moment);
-        section.check_age().map(|()| section)
+        Ok(section)
     }
 
     /// How long ago it was asked for.
@@ -154,10 +126,19 @@ impl AsyncSection {
         self.attempt.port().now().saturating_sub(moment.asked_at)
     }
 
+    #[inline]
+    fn has_outlived(&self, Fixed { moment, max_age }: Fixed) -> bool {
+        self.age_of(moment) > max_age || moment.timeline != self.attempt.port().shared().timeline()
+    }
+
     /// For a try that has read nothing.
     async fn take_moment(&mut self) -> Result<Moment> {
         loop {
-            match self.attempt.moment().await.map_err(|failure| self.explain(failure)) {
+            let moment = match self.as_of {
+                Some(AsOf::Recent) => self.attempt.share_moment().await,
+                _ => self.attempt.moment().await,
+            };
+            match moment.map_err(|failure| self.explain(failure)) {
                 Err(error) if error.is_retryable() => {
                     self.attempt.retry().await.map_err(|failure| self.explain(failure))?
                 }
@@ -171,14 +152,12 @@ impl AsyncSection {
         match self.as_of {
             None => Ok(()),
             Some(AsOf::Recent) if self.attempt.mode() == Mode::Writing => Ok(()),
-            Some(AsOf::Recent) => {
-                let before = self.space().0.recent.stamp.load(Acquire);
-                self.take_moment().await.map(|moment| self.space().0.recent.advance(before, moment))
-            }
+            Some(AsOf::Recent) => self.take_moment().await.map(drop),
             Some(AsOf::Snapshot(_)) if self.tries() > MAX_TRIES => Err(self.fail(Error::Expired)),
             Some(AsOf::Snapshot(fixed)) => {
+                self.check_age()?;
                 self.attempt.read_as_of(fixed.moment);
-                self.check_age()
+                Ok(())
             }
         }
     }
@@ -196,26 +175,8 @@ impl AsyncSection {
     #[inline]
     pub(super) fn check_age(&mut self) -> Result<()> {
         match self.as_of {
-            Some(AsOf::Snapshot(fixed)) if self.age_of(fixed.moment) > fixed.max_age => {
-                Err(self.fail(Error::Expired))
-            }
+            Some(AsOf::Snapshot(fixed)) if self.has_outlived(fixed) => Err(self.fail(Error::Expired)),
             _ => Ok(()),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lower_stamp_replaces_only_the_one_from_before_it_was_asked_for() {
-        let recent = RecentMoment::default();
-        let advance = |before, stamp| {
-            recent.advance(before, Moment { stamp: Time(stamp), asked_at: Now::from_nanos(1) });
-            recent.get().unwrap().stamp.0
-        };
-        assert_eq!([advance(0, 20), advance(0, 10), advance(0, 30)], [20, 20, 30]);
-        assert_eq!(advance(30, 5), 5);
     }
 }

@@ -71,10 +71,56 @@ fn nor_does_a_snapshot() {
         snapshot
     };
     let (_cluster, _space, snapshot) = go_back_after(attach, read_some);
-    let seen = snapshot.run(|section| words(section, 0..HOMES));
-    holdfast_known::known_race("go-back-attached", "two histories", || {
-        assert!(seen.is_err() || seen == Ok(vec![2; 4]), "it has read two histories: {seen:?}")
-    });
+    assert_eq!(snapshot.run(|section| words(section, 0..HOMES)), Err(Error::Expired));
+}
+
+#[test]
+fn an_open_section_conflicts_and_writes_nothing() {
+    let begin_two = |space: &Space| {
+        // It must have heard of the restart that followed the copy, which would end these sections too.
+        space.run_read_only(|section| words(section, 0..1)).unwrap();
+        let mut sections = [space.begin_read_only().unwrap(), space.begin().unwrap()];
+        sections.iter_mut().for_each(|section| assert_eq!(words(section, 0..2), Ok(vec![2; 2])));
+        sections
+    };
+    let (_cluster, space, [mut reader, mut writer]) = go_back_after(attach, begin_two);
+    put(&mut writer, at(0), 3).unwrap();
+    for error in [words(&mut reader, 0..HOMES).unwrap_err(), writer.commit().unwrap_err()] {
+        assert!(error.is_retryable(), "{error}");
+    }
+    assert_eq!(space.run(|section| words(section, 0..HOMES)), Ok(vec![1; 4]));
+}
+
+#[test]
+fn a_program_goes_on_although_its_epoch_and_the_nodes_later_starts_are_lost() {
+    let mut cluster = Cluster::start(3, HOMES);
+    let snapshot = |node| format!("snapshot{node}");
+    attach(&cluster).run(|section| put(section, at(0), 1)).unwrap();
+    cluster.kill_all();
+    for node in 0..3 {
+        let paths = [cluster.dir(node), cluster.folder().join(snapshot(node))];
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+    for _ in 0..3 {
+        cluster.kill_all();
+        cluster.start_all();
+        cluster.wait_healthy();
+    }
+    let spaces = [attach(&cluster), readers::attach_read_only(&cluster)];
+    spaces.iter().for_each(|it| it.set_timeout(Duration::from_secs(60)));
+    spaces[0].run(|section| put(section, at(0), 2)).unwrap();
+    assert_eq!(spaces[1].run_read_only(|section| get(section, at(0))), Ok(2));
+    cluster.kill_all();
+    for node in 0..3 {
+        std::fs::remove_dir_all(cluster.dir(node)).unwrap();
+        std::fs::rename(cluster.folder().join(snapshot(node)), cluster.dir(node)).unwrap();
+        cluster.delete_marker(node);
+    }
+    cluster.start_all();
+    cluster.wait_healthy();
+    spaces.iter().for_each(|it| assert_eq!(it.run_read_only(|section| get(section, at(0))), Ok(1)));
+    spaces[0].run(|section| put(section, at(0), 3)).unwrap();
+    assert_eq!(spaces[1].run_read_only(|section| get(section, at(0))), Ok(3));
 }
 
 #[test]
@@ -86,7 +132,9 @@ fn nor_does_a_recent_moment() {
     };
     for attach_reader in [attach, readers::attach_read_only] {
         let (_cluster, space, ()) = go_back_after(attach_reader, share_a_moment);
-        // Until the root has answered the program, a section counts as open throughout.
+        // Until the root has answered the program, a section may read what is cached. It gets nothing else with that.
+        let first = space.run_recent(LONG, |it| words(it, 0..HOMES));
+        assert_eq!(first, Ok(vec![1; 4]));
         let began = Instant::now();
         while space.run_recent(LONG, |it| words(it, 0..1)) != Ok(vec![1]) {
             assert!(began.elapsed() < Duration::from_secs(90), "it keeps the moment that was given up");

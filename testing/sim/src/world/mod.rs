@@ -406,7 +406,12 @@ impl World {
                 let compute = self.computes[compute as usize].1.as_mut().expect("it is up");
                 let result = compute.round(now, clock, inbox);
                 if let Some(oracle) = &mut self.oracle {
-                    oracle.look_into(peer, &compute.cache, &mut compute.revisions_seen, now);
+                    oracle.look_into(
+                        peer,
+                        &compute.coordinator.shared().cache(),
+                        &mut compute.revisions_seen,
+                        now,
+                    );
                 }
                 result
             }

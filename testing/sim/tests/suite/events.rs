@@ -5,6 +5,7 @@
 
 use holdfast_sim::world::Envelope;
 use holdfast_wire::ceiling::Promised;
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
     Acks, Decision, HomeReply, HomeRequest, Prepare, Read, RequestId, RootReply, RootRequest, Testimony, Vote,
@@ -235,4 +236,10 @@ pub fn forged_testimony(home: HomeId, key: TryKey, from: HomeId, testimony: Test
 
 pub fn forged_acks(home: HomeId, acks: Acks) -> Message {
     vouched(home, HomeRequest::Acknowledge(Box::new(acks)))
+}
+
+/// The same answer of a home, in another timeline.
+pub fn said_within(timeline: TimelineId, envelope: Envelope) -> Envelope {
+    let Message::FromHome(home, reply, _) = envelope.message else { panic!("it is no home's answer") };
+    Envelope { message: Message::from_home_within(timeline, home, reply), ..envelope }
 }

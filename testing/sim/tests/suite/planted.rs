@@ -90,6 +90,11 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::CallRunsBeforeItsStamp => {
             calls::sharing::a_procedure_sees_a_commit_that_its_executor_has_not_heard_of
         }
+        Bug::TimelineNeverChanges => {
+            crate::timelines::a_try_that_is_open_throughout_reads_nothing_of_the_other_past
+        }
+        Bug::HomeServesAnyTimeline => crate::timelines::a_home_does_not_answer_a_request_of_another_timeline,
+        Bug::VotesOutlastTimeline => crate::timelines::votes_of_two_timelines_do_not_add_up,
         Bug::AnyHomeShips => a_deposed_leader_cannot_displace_a_later_move,
         Bug::ShipperTrusted => a_home_takes_a_slot_only_from_the_home_that_the_move_names,
         Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,

@@ -69,11 +69,11 @@ impl<P: Port> Try<P> {
         let is_alone = extents.len() == 1;
         let mut is_any_hot = false;
         extents.retain(|&mut extent| {
-            let policy = &self.shared.cache.lines.policy;
+            let policy = &self.this.slot_map.cache.lines.policy;
             if !policy.may_have(extent.page) {
                 return true;
             }
-            self.shared.cache.lines.whereabouts.warm(extent.into());
+            self.this.slot_map.cache.lines.whereabouts.warm(extent.into());
             let is_hot = policy.note_read(extent.into());
             is_any_hot |= is_hot;
             is_hot
@@ -88,7 +88,7 @@ impl<P: Port> Try<P> {
             self.this.lines.saved_trips += 1;
             return None;
         }
-        let cache = &self.shared.cache;
+        let cache = &self.this.slot_map.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
         let subscribes = is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
         cache.subscriber().filter(|_| subscribes)
@@ -97,20 +97,20 @@ impl<P: Port> Try<P> {
     /// Whether the cache has any of these, however old.
     pub(super) fn may_be_cached(&self, extents: &[Extent]) -> bool {
         let home_of = |extent: Extent| self.this.slot_map.home_of(extent.page);
-        extents.iter().any(|&extent| self.shared.cache.has_lines(home_of(extent), extent.into()))
+        extents.iter().any(|&extent| self.this.slot_map.cache.has_lines(home_of(extent), extent.into()))
     }
 
     /// A cached line must reach the try's stamp and its other pieces, and every fence that the process knows of.
     #[inline]
     pub(super) fn least_cached_time(&self) -> Time {
-        self.this.reads.newest.max(self.shared.cache.leaps.last())
+        self.this.reads.newest.max(self.this.slot_map.cache.leaps.last())
     }
 
     fn take_cached(&mut self, extent: Extent) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
         let is_fresh = self.shared.freshness.is_fresh(home, Now::ZERO, now);
-        let cache = &self.shared.cache;
+        let cache = &self.this.slot_map.cache;
         let at_least = self.least_cached_time();
         let mut is_behind = false;
         let is_hit = self.this.reads.insert_copy(extent, |into| {
@@ -122,7 +122,7 @@ impl<P: Port> Try<P> {
             None
         });
         if is_hit {
-            self.shared.note_seen(self.this.reads.newest);
+            self.this.slot_map.cache.note_seen(self.this.reads.newest);
         }
         if is_hit && self.shared.freshness.take_due(home, now) {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
@@ -140,7 +140,7 @@ impl<P: Port> Try<P> {
     pub(super) fn lacks_only_notices(&self, extents: &[Extent]) -> bool {
         !extents.is_empty()
             && self.this.lines.behind == extents.len()
-            && self.shared.cache.lines.policy.usual_saved_trips()
+            && self.this.slot_map.cache.lines.policy.usual_saved_trips()
                 > TRIPS_PER_NOTICE * self.shared.home_count()
     }
 
@@ -164,7 +164,7 @@ impl<P: Port> Try<P> {
     }
 
     pub(super) fn move_up_by_cache(&mut self, target: Time) {
-        let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
+        let (cache, slot_map) = (&self.this.slot_map.cache, &self.this.slot_map);
         self.this
             .reads
             .extend(target, |lines, time| cache.lines.holds_until(slot_map.home_of(lines.page), lines, time));
@@ -176,12 +176,14 @@ impl<P: Port> Try<P> {
             let Query::Read(read) = query else { continue };
             read.subscriber = Some(subscriber);
             for &extent in &read.extents {
-                self.shared.cache.lines.policy.expect(extent.page);
+                self.this.slot_map.cache.lines.policy.expect(extent.page);
                 // A call is about data that others keep writing, so its neighbours would change before they are read.
-                if self.age().is_of_call() && !self.shared.cache.lines.policy.is_of_books(extent.into()) {
+                if self.age().is_of_call()
+                    && !self.this.slot_map.cache.lines.policy.is_of_books(extent.into())
+                {
                     continue;
                 }
-                let mask = self.shared.cache.lines.worth_fetching_ahead(*home, extent.into());
+                let mask = self.this.slot_map.cache.lines.worth_fetching_ahead(*home, extent.into());
                 self.ask_ahead(Lines { page: extent.page, mask });
             }
         }
@@ -198,10 +200,10 @@ impl<P: Port> Try<P> {
         cursor: Option<FeedCursor>,
     ) {
         let lines = extent.into();
-        let Some(cursor) = cursor else { return self.shared.cache.lines.note_loss(home, lines) };
+        let Some(cursor) = cursor else { return self.this.slot_map.cache.lines.note_loss(home, lines) };
         self.this.lines.has_subscribed = true;
         let bytes = self.this.reads.bytes(held, extent.len.into());
-        self.shared.cache.insert_lines(home, Subscribed { lines, bytes, span, cursor });
+        self.this.slot_map.cache.insert_lines(home, Subscribed { lines, bytes, span, cursor });
     }
 
     /// A hint: has the cache fetch the range, without waiting for it.
@@ -221,22 +223,22 @@ impl<P: Port> Try<P> {
 
     fn lacking(&self, lines: Lines) -> Lines {
         Lines {
-            mask: self.shared.cache.lines.lacking(self.this.slot_map.home_of(lines.page), lines),
+            mask: self.this.slot_map.cache.lines.lacking(self.this.slot_map.home_of(lines.page), lines),
             ..lines
         }
     }
 
     fn ask_ahead(&mut self, lines: Lines) {
-        if lines.mask == 0 || !self.shared.cache.is_enabled() {
+        if lines.mask == 0 || !self.this.slot_map.cache.is_enabled() {
             return;
         }
         let home = self.this.slot_map.home_of(lines.page);
-        self.shared.cache.lines.policy.expect(lines.page);
+        self.this.slot_map.cache.lines.policy.expect(lines.page);
         self.port.tell(Note(News::FetchAhead(home, lines)));
         // Without a fresh notice, the try could not use them.
         let at_least = self.least_cached_time();
         let is_fresh = self.shared.freshness.is_fresh(home, Now::ZERO, self.port.now());
-        if !is_fresh || self.shared.cache.lines.noticed(home) < at_least {
+        if !is_fresh || self.this.slot_map.cache.lines.noticed(home) < at_least {
             self.want_notice(Some(home), at_least);
         }
     }
@@ -258,7 +260,7 @@ impl<P: Port> Try<P> {
                 }
                 let home = self.this.slot_map.home_of(page);
                 let is_cached =
-                    || self.shared.cache.lines.holds_until(home, extent.into(), Time::MAX).is_some();
+                    || self.this.slot_map.cache.lines.holds_until(home, extent.into(), Time::MAX).is_some();
                 // It may not need them after all, and must not wait for a home that is down.
                 if self.shared.is_reachable(home)
                     && (self.history.needs_claim(extent.into(), false) || !is_cached())
@@ -272,20 +274,20 @@ impl<P: Port> Try<P> {
     fn is_contended(&self, extent: Extent) -> bool {
         self.history.has_lost_on(extent.into())
             || self.history.was_queued_for(extent.into())
-            || self.shared.cache.lines.policy.hot_lines(extent.into()) != 0
+            || self.this.slot_map.cache.lines.policy.hot_lines(extent.into()) != 0
     }
 
     /// Call once, when the try is over.
     pub(super) fn report_gains(&self) {
         if self.mode() == Mode::Writing {
-            self.shared.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
+            self.this.slot_map.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
         }
     }
 
     /// A refusal names one line of an op, which need not be the one that changed. So all that was read of the page goes.
     pub(super) fn note_loss(&self, page: PageNo) {
         let lines = Lines { page, mask: self.this.reads.read_lines(page) };
-        self.shared.cache.lines.note_loss(self.this.slot_map.home_of(page), lines);
+        self.this.slot_map.cache.lines.note_loss(self.this.slot_map.home_of(page), lines);
     }
 
     /// What the lines that the try writes will hold if it commits, as far as it knows them whole and they are worth keeping.
@@ -303,13 +305,13 @@ impl<P: Port> Try<P> {
         });
         for (mut lines, guessed) in written.collect::<Vec<_>>() {
             let unread = lines.mask & !self.this.reads.read_lines(lines.page);
-            if unread != 0 && !self.shared.cache.lines.policy.may_keep_unread(unread.count_ones()) {
+            if unread != 0 && !self.this.slot_map.cache.lines.policy.may_keep_unread(unread.count_ones()) {
                 lines.mask &= !unread;
             }
             let home = self.this.slot_map.home_of(lines.page);
-            let Some(cursor) = self.shared.cache.lines.known_from(home, lines.page) else { continue };
+            let Some(cursor) = self.this.slot_map.cache.lines.known_from(home, lines.page) else { continue };
             let mut mask: LineMask = 0;
-            for line in each_line(lines.mask & !self.shared.cache.lines.policy.hot_lines(lines)) {
+            for line in each_line(lines.mask & !self.this.slot_map.cache.lines.policy.hot_lines(lines)) {
                 let extent = covering(Lines { mask: 1 << line, ..lines });
                 let unknown = self.this.writes.unsettled(extent) & !self.this.reads.read_lines(lines.page);
                 let mut bytes = [0; LINE_BYTES];
@@ -321,7 +323,7 @@ impl<P: Port> Try<P> {
                 }
             }
             if mask != 0 {
-                self.shared.cache.lines.policy.expect(lines.page);
+                self.this.slot_map.cache.lines.policy.expect(lines.page);
                 kept.pieces.push((home, Lines { mask, ..lines }, cursor));
             }
         }
@@ -330,7 +332,7 @@ impl<P: Port> Try<P> {
 
     /// The try has committed at `time`. The other lines that it wrote leave the cache with the next notice, which any later try needs.
     pub(super) fn update_cache(&self, kept: &Kept, time: Time) {
-        let cache = &self.shared.cache;
+        let cache = &self.this.slot_map.cache;
         let mut rest = &kept.bytes[..];
         for &(home, lines, cursor) in &kept.pieces {
             let bytes = rest.split_off(..lines.len_bytes()).expect("each piece has its bytes");

@@ -22,12 +22,13 @@ const WIDE_AFTER: u32 = 3;
 impl<P: Port> Try<P> {
     /// A long read may be part of a scan, so it may fill the cache but pushes nothing out.
     pub(super) fn is_worth_caching(&self, len: usize) -> bool {
-        len as u64 <= RUN_BYTES || self.mode() == Mode::ReadOnly && self.shared.cache.has_room(len)
+        len as u64 <= RUN_BYTES || self.mode() == Mode::ReadOnly && self.this.slot_map.cache.has_room(len)
     }
 
     /// Looks the pages up as of `at`, after having the cache extended if that can help.
     async fn look_up(&mut self, extents: &[Extent], at: Time) -> Result<Vec<Lookup>, Failure> {
-        let look = |this: &Self, page| this.shared.cache.look_up(this.this.slot_map.home_of(page), page, at);
+        let look =
+            |this: &Self, page| this.this.slot_map.cache.look_up(this.this.slot_map.home_of(page), page, at);
         let mut found: Vec<Lookup> = extents.iter().map(|extent| look(self, extent.page)).collect();
         let behind = extents.iter().zip(&found).filter(|(_, found)| matches!(found, Lookup::Behind));
         let mut homes: Vec<_> = behind.map(|(extent, _)| self.this.slot_map.home_of(extent.page)).collect();
@@ -72,11 +73,11 @@ impl<P: Port> Try<P> {
             needed.iter().map(|&page| (page, false)).chain(besides.into_iter().map(|page| (page, true)));
         // One read for each page: a home subscribes all of a read's pages or none.
         let reads = pages.filter(|&(page, _)| asked.insert(page)).map(|(page, optional)| {
-            self.shared.cache.lines.policy.expect(page);
+            self.this.slot_map.cache.lines.policy.expect(page);
             let read = Read {
                 when: When::Snapshot(stamp),
                 extents: [Extent::whole(page)][..].into(),
-                subscriber: self.shared.cache.subscriber(),
+                subscriber: self.this.slot_map.cache.subscriber(),
                 extras: None,
             };
             Question { optional, ..Question::new(self.this.slot_map.home_of(page), Query::Read(read)) }
@@ -85,7 +86,7 @@ impl<P: Port> Try<P> {
     }
 
     fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
-        let (cache, slot_map, pinned) = (&self.shared.cache, &self.this.slot_map, &self.this.pinned);
+        let (cache, slot_map, pinned) = (&self.this.slot_map.cache, &self.this.slot_map, &self.this.pinned);
         // The pages that it has taken from the cache show its width as well as those that it has waited for.
         let limit = (4usize.saturating_pow(self.this.round_trips) - 1)
             .saturating_add(pinned.len())
@@ -115,6 +116,6 @@ impl<P: Port> Try<P> {
             self.this.pinned.insert(page, bytes.clone());
         }
         let used = !optional && self.this.round_trips > WIDE_AFTER;
-        self.shared.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);
+        self.this.slot_map.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);
     }
 }

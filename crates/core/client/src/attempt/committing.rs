@@ -59,7 +59,7 @@ impl<P: Port> Try<P> {
                 }
                 Ok(Outcome::Aborted) => break Failure::Conflict(None),
                 Ok(Outcome::Forgotten) => break Failure::Forgotten,
-                Err(Failure::Unavailable(_)) if !self.shared.cache.history.is_over() => {}
+                Err(Failure::Unavailable(_)) if !self.shared.history.is_over() => {}
                 // The history has ended, or the coordinator has.
                 Err(_) => break Failure::Forgotten,
             }

@@ -31,7 +31,7 @@ impl<P: Port> Try<P> {
         let target = self.this.reads.newest;
         let unread_target = target.max(self.this.reads.leapt_at);
         self.move_up_by_cache(unread_target);
-        let at = unread_target.max(self.shared.latest_seen());
+        let at = unread_target.max(self.latest_seen());
         let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
         for (lines, until) in self.this.reads.unread_until(unread_target.previous()) {
             unread.entry((self.this.slot_map.home_of(lines.page), until)).or_default().push(lines);
@@ -178,7 +178,8 @@ impl<P: Port> Try<P> {
 
     async fn stamp_for_look(&mut self) -> Result<Time, Failure> {
         // A reader's own stamp must stay as it is.
-        let caller = Caller::new(self.shared.new_try(), self.this.caller.epoch, self.age(), Role::Retry);
+        let Caller { epoch, timeline, age, .. } = self.this.caller;
+        let caller = Caller::new(self.shared.new_try(), epoch, timeline, age, Role::Retry);
         self.end_look();
         self.this.look = Some(caller.number);
         let stamped = self.call(Task::Stamp { caller, fresh: false }).await;
@@ -195,7 +196,7 @@ impl<P: Port> Try<P> {
 
     /// Returns what has ended the wait.
     async fn watch(&mut self, lists: &[List], read_at: Time, end: Now) -> Failure {
-        let at = self.shared.latest_seen();
+        let at = self.latest_seen();
         let mut watches = questions_on(lists.to_vec(), |lines| Query::Watch { read_at, at, lines });
         self.this.chosen_deadline = Some(end);
         loop {
@@ -207,7 +208,7 @@ impl<P: Port> Try<P> {
             for watch in &mut watches {
                 watch.answer = None;
                 if let Query::Watch { at, .. } = &mut watch.query {
-                    *at = self.shared.latest_seen();
+                    *at = self.latest_seen();
                 }
             }
         }

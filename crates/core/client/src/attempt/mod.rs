@@ -188,7 +188,7 @@ impl Progress {
         let stats = Stats { sections: age.is_none().into(), tries: 1, ..Stats::default() };
         let age = age.unwrap_or_else(|| shared.new_age(number, slot_map.epoch));
         Progress {
-            caller: Caller::new(number, slot_map.epoch, age, role),
+            caller: Caller::new(number, slot_map.epoch, slot_map.cache.timeline, age, role),
             slot_map,
             state: State::Open,
             id: None,
@@ -580,7 +580,7 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
-            let usual_trips = self.shared.cache.lines.policy.usual_saved_trips();
+            let usual_trips = self.this.slot_map.cache.lines.policy.usual_saved_trips();
             self.history.note_saved_trips(usual_trips.max(self.this.lines.saved_trips as usize));
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
             // What a try has read goes stale while it is queued. Neither claims nor fewer tries in flight would have helped.
@@ -667,8 +667,22 @@ impl<P: Port> Try<P> {
             {
                 Err(Failure::Conflict(None))
             }
+            // The coordinator has ended the try, and not its epoch.
+            Err(Failure::Fenced)
+                if self.is_of_past_timeline() && self.shared.epoch() == Some(self.epoch()) =>
+            {
+                Err(Failure::Conflict(None))
+            }
             result => result,
         }
+    }
+
+    fn latest_seen(&self) -> Time {
+        self.shared.latest_seen(&self.this.slot_map.cache)
+    }
+
+    fn is_of_past_timeline(&self) -> bool {
+        self.this.caller.timeline != self.shared.timeline()
     }
 
     async fn wait_for(&mut self, deadline: Now, task: Task) -> Result<Done, Failure> {

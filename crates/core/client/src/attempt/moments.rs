@@ -1,5 +1,6 @@
 //! Choosing the time at which a try reads: an earlier one for a snapshot, and a later one for a load.
 
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::space::Extent;
 use holdfast_wire::time::{Now, Time};
@@ -15,6 +16,8 @@ pub struct Moment {
     pub stamp: Time,
     /// The stamp was asked for no earlier, so it follows every commit that had returned by then.
     pub asked_at: Now,
+    /// The stamp means nothing in any other.
+    pub timeline: TimelineId,
 }
 
 impl<P: Port> Try<P> {
@@ -23,16 +26,36 @@ impl<P: Port> Try<P> {
     pub async fn moment(&mut self) -> Result<Moment, Failure> {
         self.begin_call()?;
         let stamp = self.stamp(false).await.map_err(|failure| self.fail(failure))?;
-        Ok(Moment { stamp, asked_at: self.this.began })
+        Ok(Moment { stamp, asked_at: self.this.began, timeline: self.this.caller.timeline })
+    }
+
+    /// The latest moment that a try of this coordinator has [shared](Try::share_moment), unless the nodes may have gone back since.
+    #[inline]
+    pub fn recent_moment(&self) -> Option<Moment> {
+        let (stamp, asked_at) = self.this.slot_map.cache.recent.get()?;
+        let timeline = self.this.caller.timeline;
+        let is_sure = timeline != TimelineId::NONE || asked_at >= self.shared.root_returned_at();
+        is_sure.then_some(Moment { stamp, asked_at, timeline })
+    }
+
+    /// Takes the try's [moment](Try::moment), and leaves it for later tries. Only one coordinator of a program may do that.
+    pub async fn share_moment(&mut self) -> Result<Moment, Failure> {
+        let before = self.this.slot_map.cache.recent.get().map(|(stamp, _)| stamp);
+        let moment = self.moment().await?;
+        self.this.slot_map.cache.recent.advance(before, moment.stamp, moment.asked_at);
+        Ok(moment)
     }
 
     /// Has a read-only try that has just begun read at another's stamp. It asks nobody about the pages that the cache has for
-    /// that time, and sees no later commit.
+    /// that time, and sees no later commit. It fails if the moment is of another timeline.
     pub fn read_as_of(&mut self, moment: Moment) {
         assert!(
             self.mode() == Mode::ReadOnly && self.this.stamp.is_none(),
             "only a new reader can take a stamp over"
         );
+        if moment.timeline != self.this.caller.timeline {
+            self.fail(Failure::Conflict(None));
+        }
         self.this.slot_map = self.this.slot_map.as_of(moment.stamp, &self.shared.slot_map());
         self.this.stamp = Some(moment.stamp);
     }

@@ -61,7 +61,7 @@ impl<P: Port> Try<P> {
     /// for each of the program's reads, or a slow one would never catch up with frequent fences.
     #[inline]
     fn note_leaps(&mut self) {
-        self.this.reads.leapt_at = self.shared.cache.leaps.last();
+        self.this.reads.leapt_at = self.this.slot_map.cache.leaps.last();
     }
 
     #[inline]
@@ -382,7 +382,7 @@ impl<P: Port> Try<P> {
                     None => return Err(GARBLED),
                 }
             }
-            self.shared.note_seen(self.this.reads.newest);
+            self.this.slot_map.cache.note_seen(self.this.reads.newest);
         }
         recycle(&mut questions);
         self.this.questions = questions;
@@ -406,7 +406,7 @@ impl<P: Port> Try<P> {
     }
 
     pub(super) fn latest(&self, claim: Claim) -> When {
-        let at_least = self.shared.latest_seen().max(self.this.reads.newest);
+        let at_least = self.latest_seen().max(self.this.reads.newest);
         let yields = self.this.expects_outage || self.shared.limps() && !self.history.has_right_to_claim;
         let claim =
             if yields || self.this.fetches_widely || self.spares_writers() { Claim::Never } else { claim };

@@ -5,6 +5,9 @@
 //! bound. [`policy`] learns which lines are worth keeping, and [`freshness`] says when a notice is recent enough to bet a
 //! try on.
 //!
+//! Times mean nothing outside their [timeline](TimelineId), so each timeline has a cache of its own, and a try keeps the one that
+//! it began with.
+//!
 //! The cache is only as right as the homes' answers, and it keeps them for good. So that one wrong answer cannot last, it
 //! compares any two versions whose spans meet. If they differ, it drops all that it has from that home.
 
@@ -19,10 +22,11 @@ mod whereabouts;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock, RwLockReadGuard, Weak};
 
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{FeedCursor, LinesAhead, Notice, Subscriber};
 use holdfast_wire::space::{Border, Lines, PAGE_BYTES, PageNo};
@@ -37,6 +41,7 @@ pub(crate) use self::pages::Lookup;
 use self::shard::Origin;
 use crate::attached_history::AttachedHistory;
 use crate::leaps::Leaps;
+use crate::recent::RecentMoment;
 
 /// A process's cache of pages and lines, which all its coordinators and tries share.
 #[derive(Debug)]
@@ -52,9 +57,13 @@ pub struct Cache {
     /// Set when the first coordinator joins, which is before any try reads.
     subscriber: OnceLock<Subscriber>,
     /// Whose pages these are. It is here because the cache is what all of a program's coordinators share.
-    pub(super) history: AttachedHistory,
+    pub(super) history: Arc<AttachedHistory>,
+    pub(super) timeline: TimelineId,
+    /// The caches that the program has had for other timelines since this one. Only its first cache has any.
+    later: Mutex<Vec<Weak<Cache>>>,
+    pub(super) recent: RecentMoment,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
-    pub(super) stamps_seen: CachePadded<AtomicU64>,
+    stamps_seen: CachePadded<AtomicU64>,
     pub(super) leaps: Leaps,
     /// The latest [`Vouched`] that any of them has been given.
     vouched: CachePadded<AtomicU64>,
@@ -76,11 +85,38 @@ impl Cache {
             versions: AtomicUsize::new(0),
             hand: AtomicUsize::new(0),
             subscriber: OnceLock::new(),
-            history: AttachedHistory::default(),
+            history: Arc::default(),
+            timeline: TimelineId::NONE,
+            later: Mutex::default(),
+            recent: RecentMoment::default(),
             stamps_seen: CachePadded::default(),
             leaps: Leaps::default(),
             vouched: CachePadded::default(),
         }
+    }
+
+    /// The cache that the program's coordinators share in this timeline. Call on the one that they were given.
+    pub(super) fn for_timeline(self: &Arc<Cache>, timeline: TimelineId) -> Arc<Cache> {
+        let mut later = self.later.lock().unwrap_or_else(PoisonError::into_inner);
+        later.retain(|cache| cache.strong_count() > 0);
+        if let Some(cache) = later.iter().filter_map(Weak::upgrade).find(|it| it.timeline == timeline) {
+            return cache;
+        }
+        let empty = Cache::new(self.homes.len() as u32, self.border(), self.capacity_bytes);
+        let cache = Arc::new(Cache { history: self.history.clone(), timeline, ..empty });
+        later.push(Arc::downgrade(&cache));
+        cache
+    }
+
+    pub(super) fn note_seen(&self, time: Time) {
+        self.leaps.note_seen(time);
+        if time.stamp_count() > self.stamps_seen.load(Acquire) {
+            self.stamps_seen.fetch_max(time.stamp_count(), Release);
+        }
+    }
+
+    pub(super) fn latest_stamp_seen(&self) -> Time {
+        Time::of_stamp(self.stamps_seen.load(Acquire))
     }
 
     pub(super) fn border(&self) -> Border {
@@ -93,7 +129,7 @@ impl Cache {
 
     #[inline]
     pub(super) fn voucher_for(&self, time: Time) -> Voucher {
-        Vouched(self.vouched.load(Acquire)).voucher_for(time)
+        Vouched(self.vouched.load(Acquire)).voucher_for(time).within(self.timeline)
     }
 
     /// No span that it holds reaches a later stamp.
@@ -104,7 +140,8 @@ impl Cache {
     /// Call before the time is used. What has changed in memory gives way to any other.
     #[inline]
     pub(super) fn keep_voucher(&self, time: Time, voucher: Voucher) {
-        if let Some(Vouched(new)) = voucher.beside(time).filter(|_| time != Time::ZERO) {
+        if let Some(Vouched(new)) = voucher.without(self.timeline).beside(time).filter(|_| time != Time::ZERO)
+        {
             let replaces = |kept| (new > kept || !Vouched(kept).is_intact()).then_some(new);
             _ = self.vouched.fetch_update(Release, Acquire, replaces);
         }

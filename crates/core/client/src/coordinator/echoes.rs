@@ -8,13 +8,10 @@
 
 use std::collections::VecDeque;
 
-use holdfast_wire::ids::{Epoch, HomeId, NodeId};
-use holdfast_wire::message::{HomeRequest, Message};
+use holdfast_wire::ids::{HomeId, NodeId};
 use holdfast_wire::time::Reading;
-use holdfast_wire::voucher::Voucher;
 
 use super::clock::Clock;
-use super::outbox::Outbox;
 use super::stamper::Stamper;
 use crate::port::STAMP_LIFE;
 
@@ -74,12 +71,17 @@ impl Owed {
     }
 
     /// Sends those that are vouched for, and sees to a stamp for the rest.
-    pub fn send(&mut self, epoch: Epoch, stamper: &mut Stamper, clock: &Clock, outbox: &mut Outbox) {
+    pub fn send(
+        &mut self,
+        stamper: &mut Stamper,
+        clock: &Clock,
+        mut echo: impl FnMut(NodeId, HomeId, Reading),
+    ) {
         while let Some(&(node, home, reading, first_ask)) = self.0.front()
             && stamper.is_spared_since(first_ask, clock)
         {
             self.0.pop_front();
-            outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, Some(epoch)), Voucher::NONE));
+            echo(node, home, reading);
         }
     }
 }

@@ -56,6 +56,10 @@ impl<T> Listener<T> {
         }
     }
 
+    pub fn drop_messages(&mut self) {
+        self.0.values_mut().for_each(|ear| ear.inbox.clear());
+    }
+
     /// Ends each request for which there are messages, or whose deadline has come.
     pub fn serve(&mut self, now: Now, completions: &mut Completions<T>) {
         for ear in self.0.values_mut() {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use holdfast_overlay::Uplink;
 use holdfast_wire::copies::Voice;
+use holdfast_wire::identity::{History, TimelineId};
 use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
 use holdfast_wire::levels::LEVELS;
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
@@ -159,7 +160,7 @@ impl Membership {
     pub fn begin_epoch(&mut self, epoch: Epoch, view: &View, clock: &Clock) -> bool {
         let is_new = epoch > self.last_epoch && !view.is_fenced(epoch);
         let is_taken =
-            is_new && self.epoch.is_none() && !self.has_left && self.shared.cache.history.allows_epoch(view);
+            is_new && self.epoch.is_none() && !self.has_left && self.shared.history.allows_epoch(view);
         if is_taken {
             self.epoch = Some(epoch);
             self.last_epoch = epoch;
@@ -273,6 +274,16 @@ impl Membership {
         clock.since(self.heard_at) > LEADER_SILENCE * 2
     }
 
+    /// Whether it has been silent for longer than a failover takes.
+    pub fn has_lost_root(&self, clock: &Clock) -> bool {
+        clock.since(self.heard_at) > clock.timers().outage
+    }
+
+    /// The root may have lost the secret.
+    pub fn prove_again(&mut self) {
+        self.proved = 0;
+    }
+
     /// The epoch is about to end here, and the root is to fence it.
     pub fn resign(&mut self) {
         self.has_resigned = true;
@@ -316,7 +327,7 @@ impl Membership {
         self.voice.until += 1;
         self.voice.reached = self.shared.latest();
         let view_version = router.view().version;
-        if self.epoch.is_none() && self.shared.cache.history.is_over() {
+        if self.epoch.is_none() && self.shared.history.is_over() {
             return false;
         }
         if self.has_resigned && !router.view().is_fenced(self.last_epoch) {
@@ -339,17 +350,26 @@ impl Membership {
                 })
             }
             None if self.shared.is_full_of_records() => return true,
-            None => RootRequest::Join {
-                history: router.view().history.clone(),
-                name: self.name.clone(),
-                view_version,
-                purpose: self.purpose,
-            },
+            None if router.view().timeline != TimelineId::NONE
+                && router.view().next_epoch <= self.last_epoch =>
+            {
+                RootRequest::SkipEpochs { through: self.last_epoch, view_version }
+            }
+            None => self.join(router.view().history.clone(), view_version),
         };
         self.search_for_cluster(&request, clock, router);
         self.tell_root(request, clock, router);
         self.prove(clock, router);
         true
+    }
+
+    fn join(&self, history: History, view_version: u64) -> RootRequest {
+        RootRequest::Join { history, name: self.name.clone(), view_version, purpose: self.purpose }
+    }
+
+    /// That is all the answer to a join which names no history.
+    pub fn ask_for_whole_view(&self, clock: &Clock, router: &mut Router) {
+        self.tell_root(self.join(History::default(), 0), clock, router);
     }
 
     /// A reader's beats are dropped under any key but the one that the root knows it by.
@@ -431,7 +451,7 @@ impl Membership {
     /// Returns whether to believe a view that comes from some node, and not from the root's leader.
     pub fn handle_hearsay(&mut self, heard: &View, own: &View, clock: &Clock) -> bool {
         let is_first = !own.history.is_founded();
-        if is_first && !heard.accounts_for(own.nodes.len()) || !self.shared.cache.history.accepts(heard) {
+        if is_first && !heard.accounts_for(own.nodes.len()) || !self.shared.history.accepts(heard) {
             return false;
         }
         if is_first {
@@ -493,7 +513,7 @@ impl<T> Joiners<T> {
     ) {
         match membership.epoch.filter(|_| membership.knows_time && membership.compared.is_some()) {
             Some(_) => completions.push(ticket, Ok(Done::Nothing)),
-            None if membership.shared.cache.history.is_over() => {
+            None if membership.shared.history.is_over() => {
                 completions.push(ticket, Err(Failure::OtherHistory))
             }
             None => self.0.push((ticket, deadline)),

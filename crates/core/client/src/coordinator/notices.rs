@@ -23,8 +23,8 @@ use rustc_hash::FxHashMap;
 use super::clock::Clock;
 use super::completions::Completions;
 use super::router::Router;
-use crate::Shared;
 use crate::port::Done;
+use crate::{Cache, Shared};
 
 /// In a cluster with no more homes than this, asking all at once costs less than a second round trip.
 const FEW_HOMES: usize = 32;
@@ -41,6 +41,7 @@ pub struct Notices<T> {
     waiters: FxHashMap<RequestId, Waiter<T>>,
     /// For each home, lines to fetch again and when, soonest first.
     refetches: FxHashMap<HomeId, VecDeque<(Now, Lines)>>,
+    cache: Arc<Cache>,
     shared: Arc<Shared>,
 }
 
@@ -77,7 +78,15 @@ impl<T> Notices<T> {
             unsent: Vec::new(),
             waiters: FxHashMap::default(),
             refetches: FxHashMap::default(),
+            cache: shared.cache(),
             shared,
+        }
+    }
+
+    /// Begins anew, with the cache of another timeline.
+    pub fn restart(&mut self, completions: &mut Completions<T>) {
+        for waiter in std::mem::replace(self, Notices::new(self.shared.clone())).waiters.into_values() {
+            completions.push(waiter.ticket, Ok(Done::Nothing));
         }
     }
 
@@ -133,7 +142,7 @@ impl<T> Notices<T> {
 
     /// The ask that will extend the home's pages to `at`, if they need one.
     fn ask_reaching(&mut self, home: HomeId, at: Time, router: &mut Router) -> Option<&mut Ask> {
-        self.shared.cache.cursor_if_behind(home, at)?;
+        self.cache.cursor_if_behind(home, at)?;
         Some(self.find_or_add_ask(home, at, Now::ZERO, router))
     }
 
@@ -177,7 +186,7 @@ impl<T> Notices<T> {
         clock: &Clock,
         router: &mut Router,
     ) -> Option<&mut Ask> {
-        let lines = &self.shared.cache.lines;
+        let lines = &self.cache.lines;
         let is_needless =
             lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, clock.now());
         if !lines.is_in_use(home) || is_needless || !self.shared.is_reachable(home) {
@@ -190,7 +199,7 @@ impl<T> Notices<T> {
 
     /// Nobody waits for the answer, so it is asked for once.
     pub fn fetch_ahead(&mut self, home: HomeId, lines: Vec<Lines>, clock: &Clock, router: &mut Router) {
-        if let Some(subscriber) = self.shared.cache.subscriber().filter(|_| !lines.is_empty()) {
+        if let Some(subscriber) = self.cache.subscriber().filter(|_| !lines.is_empty()) {
             router.send(home, HomeRequest::FetchAhead(Subscription { subscriber, lines }), clock);
         }
     }
@@ -198,7 +207,7 @@ impl<T> Notices<T> {
     fn refetch(&mut self, home: HomeId, clock: &Clock, router: &mut Router) {
         let Some(queue) = self.refetches.get_mut(&home) else { return };
         let due = queue.iter().take_while(|&&(at, _)| clock.has_passed(at)).count();
-        let cached = &self.shared.cache.lines;
+        let cached = &self.cache.lines;
         let lines = queue
             .drain(..due)
             .map(|(_, lines)| Lines { mask: cached.worth_fetching_again(home, lines), ..lines });
@@ -210,10 +219,10 @@ impl<T> Notices<T> {
     pub fn send(&mut self, clock: &Clock, router: &mut Router, completions: &mut Completions<T>) {
         while let Some(key @ (home, request)) = self.unsent.pop() {
             let Some(ask) = self.asks.get_mut(&key) else { continue };
-            let cache = &self.shared.cache;
+            let cache = &self.cache;
             let mut cursor = cache.cursor_if_behind(home, ask.at);
             if ask.is_for_lines {
-                ask.at = ask.at.max(self.shared.latest_seen());
+                ask.at = ask.at.max(self.shared.latest_seen(cache));
                 cursor = cache.cursor(home);
             }
             let at = ask.at;
@@ -240,7 +249,7 @@ impl<T> Notices<T> {
         clock: &Clock,
         completions: &mut Completions<T>,
     ) {
-        let missed = self.shared.cache.apply(home, notice);
+        let missed = self.cache.apply(home, notice);
         if !missed.is_empty() {
             let due_at = clock.now() + clock.timeouts.lag() * LAGS_BEFORE_REFETCH;
             let queue = self.refetches.entry(home).or_default();

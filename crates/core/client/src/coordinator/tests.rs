@@ -473,7 +473,7 @@ fn overload(stall: std::ops::Range<u64>) -> Vec<(Duration, bool)> {
     for number in 0..1000 {
         let now = Now::from_millis(number);
         clock.set(now);
-        let caller = Caller::new(number, 1, shared.new_age(number, 1), Role::FirstTry);
+        let caller = Caller::new(number, 1, shared.timeline(), shared.new_age(number, 1), Role::FirstTry);
         tries.open(caller, stamper, &clock);
         let task = Task::Stamp { caller, fresh: false };
         let request = Request { deadline: now + Duration::from_millis(100), task };

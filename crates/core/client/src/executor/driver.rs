@@ -25,7 +25,7 @@ fn poll(pending: &mut Pending, context: &mut Context) -> Option<Result<Done, Fai
     Some(result)
 }
 
-/// Executes calls for the whole cluster until there are none, its epoch ends, or the procedures say so. A coordinator
+/// Executes calls for the whole cluster until there are none, its epoch or its timeline ends, or the procedures say so. A coordinator
 /// serves one executor of each key at a time, and starting another ends the one before. `new_port` makes ports to that coordinator.
 pub async fn execute<P: Port>(
     new_port: impl Fn() -> P,
@@ -73,6 +73,7 @@ pub async fn execute<P: Port>(
         .await;
         executor.set_now(port.now());
         match heard {
+            _ if executor.shared.timeline() != executor.cache.timeline => executor.is_over = true,
             Some(Ok(Done::Events(messages))) => {
                 messages.into_iter().for_each(|(home, message)| executor.handle_message(home, message));
             }

@@ -60,6 +60,7 @@ use self::store::{BatchNo, LineNo, MAX_STORE_BYTES, State, Store, Ticket, as_lin
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
+use crate::Cache;
 use crate::port::{Caller, Done, Failure, News, Note, Role, Task};
 use crate::shared::Shared;
 
@@ -126,6 +127,8 @@ pub struct ExecutorConfig {
 
 struct Executor {
     shared: Arc<Shared>,
+    /// Of the timeline that it began in, and ends with.
+    cache: Arc<Cache>,
     epoch: Epoch,
     now: Now,
     sessions: Sessions,
@@ -161,14 +164,11 @@ impl Executor {
     ) -> Executor {
         config.memory_bytes = config.memory_bytes.min(MAX_STORE_BYTES);
         let homes = shared.home_count();
+        let map = shared.slot_map();
+        let cache = map.cache.clone();
         Executor {
-            sessions: Sessions::new(shared.clone(), epoch, key, homes, now),
-            workspace: Box::new(Workspace::new(
-                shared.slot_map(),
-                Store::new(homes, &config),
-                homes,
-                shared.cache.border(),
-            )),
+            sessions: Sessions::new(shared.clone(), cache.clone(), epoch, key, homes, now),
+            workspace: Box::new(Workspace::new(map, Store::new(homes, &config), homes, cache.border())),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
             starts: Starts::default(),
@@ -184,6 +184,7 @@ impl Executor {
             notes: Vec::new(),
             tasks: Vec::new(),
             shared,
+            cache,
             epoch,
             now,
         }
@@ -201,7 +202,7 @@ impl Executor {
     fn new_caller(&self) -> Caller {
         let number = self.shared.new_try();
         let age = self.shared.new_age(number, self.epoch);
-        Caller::new(number, self.epoch, age, Role::Retry)
+        Caller::new(number, self.epoch, self.cache.timeline, age, Role::Retry)
     }
 
     fn handle_message(&mut self, home: HomeId, message: ToExecutor) {
@@ -233,7 +234,7 @@ impl Executor {
             Event::Cancel(id) => self.cancel(id),
             Event::Superseded => self.is_superseded = true,
             Event::Lines { lines, bytes, since } => {
-                self.shared.note_seen(since);
+                self.cache.note_seen(since);
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
             Event::Leads(leads) => {
@@ -378,7 +379,7 @@ impl Executor {
         if self.now >= self.next_moment {
             self.next_moment = self.now + HEARTBEAT / 10;
             let map = self.shared.slot_map();
-            if map.epoch == self.epoch {
+            if map.epoch == self.epoch && map.cache.timeline == self.cache.timeline {
                 self.workspace.map = Some(map);
             }
             self.queue

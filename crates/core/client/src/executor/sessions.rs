@@ -17,10 +17,12 @@ use holdfast_wire::time::{Now, Time};
 
 use super::queue::Queue;
 use super::store::Store;
+use crate::Cache;
 use crate::shared::Shared;
 
 pub struct Sessions {
     shared: Arc<Shared>,
+    cache: Arc<Cache>,
     epoch: Epoch,
     key: ExecutorKey,
     homes: Vec<Phase>,
@@ -67,19 +69,27 @@ fn is_relied_on(home: HomeId, store: &Store, queue: &Queue) -> bool {
 }
 
 impl Sessions {
-    pub fn new(shared: Arc<Shared>, epoch: Epoch, key: ExecutorKey, homes: usize, now: Now) -> Sessions {
+    pub fn new(
+        shared: Arc<Shared>,
+        cache: Arc<Cache>,
+        epoch: Epoch,
+        key: ExecutorKey,
+        homes: usize,
+        now: Now,
+    ) -> Sessions {
         let opening = |_| Phase::Opening { attempt: shared.new_try(), ask_at: Now::ZERO, away_since: now };
         let homes = (0..homes).map(opening);
         Sessions {
             homes: homes.collect(),
             time: Time::ZERO,
-            target: shared.latest_seen(),
+            target: shared.latest_seen(&cache),
             leapt_at: Time::ZERO,
             reach: Reach::Unknown,
             outbox: Vec::new(),
             epoch,
             key,
             shared,
+            cache,
         }
     }
 
@@ -139,14 +149,14 @@ impl Sessions {
     /// Sets about reaching `time`. It is never before the latest time that this process has met, which closes the homes
     /// to the programs that were fenced by then. Returns the new target.
     pub fn aim_at(&mut self, time: Time) -> Time {
-        self.target = self.target.max(time).max(self.shared.latest_seen());
+        self.target = self.target.max(time).max(self.shared.latest_seen(&self.cache));
         self.target
     }
 
     /// Like cached lines, the executor's have not closed their homes to the [fences](crate::leaps) since its time. It goes for one leap
     /// at a time, or a slow executor would never catch up with frequent ones.
     pub fn follow_leaps(&mut self) {
-        let last = self.shared.cache.leaps.last();
+        let last = self.cache.leaps.last();
         if self.is_past_leap() && last > self.time {
             self.leapt_at = last;
             self.aim_at(last);

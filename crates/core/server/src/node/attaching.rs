@@ -23,7 +23,7 @@ impl Node {
         let reply = if *history != view.history {
             RootReply::Hearsay(Box::new(view.clone()))
         } else if let Some(epoch) = view.epoch_of(program) {
-            RootReply::Joined { epoch, view: post.relay.update_after(view, *view_version) }
+            RootReply::joined(epoch, view, post.relay.update_after(view, *view_version))
         } else {
             return;
         };

@@ -83,7 +83,7 @@ impl Issuer {
         assert!(stamp.time() > above, "a stamp is above what its asker has seen");
         Some(Grant {
             stamp,
-            voucher: Voucher::of(stamp.time()),
+            voucher: Voucher::of(stamp.time()).within(state.view.timeline),
             lease: self.lease(state),
             voters: leadership.voters.to_vec(),
             view_version: state.view.version,

@@ -24,6 +24,7 @@ use super::period::Period;
 use super::proposals::Proposals;
 use super::reach::Reach;
 use super::supervisor::Supervisor;
+use super::timelines::{self, Skipper};
 use super::{Command, State, levels};
 use crate::host::Host;
 use crate::placement::Presence;
@@ -40,6 +41,7 @@ pub(super) struct Leader {
     balancer: Balancer,
     census: Census,
     briefings: Briefings,
+    skipper: Skipper,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
 }
@@ -57,8 +59,12 @@ impl Leader {
             balancer: Balancer::default(),
             census: Census::default(),
             briefings: Briefings::default(),
+            skipper: Skipper::default(),
             activity: Activity::default(),
         };
+        if let Some(change) = timelines::first_change(&state.view, cx) {
+            leader.log.propose(change);
+        }
         if !state.view.history.is_founded() {
             leader.log.propose(Change::Founded { name: cx.random(), nodes: cx.view.nodes.clone() });
             let config = &cx.shared.config;
@@ -105,6 +111,12 @@ impl Leader {
             (Peer::Compute(peer), RootRequest::Prove { epoch, secret }) => {
                 self.members.handle_proof(peer, epoch, secret, &mut self.log, state)
             }
+            (Peer::Compute(_), RootRequest::SkipEpochs { through, view_version }) => {
+                for change in self.skipper.skip(through, &state.view, cx) {
+                    self.log.propose(change);
+                }
+                Some(self.without_epoch(view_version, state))
+            }
             (_, RootRequest::MoveSlot { slot, to }) if !state.view.moves.contains_key(&slot) => {
                 self.log.propose(Change::MoveBegan { slot, to });
                 None
@@ -122,7 +134,7 @@ impl Leader {
                 self.handle_beat(beat, state, cx);
                 Some(RootReply::Beaten {
                     latest: self.issuer.promised(state),
-                    voucher: Voucher::of(self.issuer.promised(state).time()),
+                    voucher: Voucher::of(self.issuer.promised(state).time()).within(state.view.timeline),
                     view,
                     usual_delay: self.members.usual_delay,
                     suspects: self.reach.suspects(),
@@ -200,16 +212,21 @@ impl Leader {
         }
         let has_room = purpose == Purpose::Backup || self.supervisor.has_room_for_an_epoch(cx);
         if !state.view.admits(purpose) || !has_room {
-            return Some(RootReply::Beaten {
-                latest: self.issuer.promised(state),
-                voucher: Voucher::of(self.issuer.promised(state).time()),
-                view: state.update_after(view_version),
-                usual_delay: None,
-                suspects: Default::default(),
-            });
+            return Some(self.without_epoch(view_version, state));
         }
         self.members.admit(peer, name, purpose, view_version, &mut self.log);
         None
+    }
+
+    /// Brings the view to a compute node that has to wait for its epoch.
+    fn without_epoch(&self, view_version: u64, state: &State) -> RootReply {
+        RootReply::Beaten {
+            latest: self.issuer.promised(state),
+            voucher: Voucher::of(self.issuer.promised(state).time()).within(state.view.timeline),
+            view: state.update_after(view_version),
+            usual_delay: None,
+            suspects: Default::default(),
+        }
     }
 
     fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Host) {

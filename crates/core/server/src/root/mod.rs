@@ -19,6 +19,7 @@ mod reach;
 mod replays;
 mod silences;
 mod supervisor;
+mod timelines;
 
 use std::collections::BTreeMap;
 
@@ -120,7 +121,7 @@ impl State {
     /// The answer to a join, if the compute node has a live epoch.
     fn joined(&self, peer: u64, view_version: u64) -> Option<RootReply> {
         let epoch = self.view.epoch_of(peer)?;
-        Some(RootReply::Joined { epoch, view: self.update_after(view_version) })
+        Some(RootReply::joined(epoch, &self.view, self.update_after(view_version)))
     }
 
     /// How many stamps may be issued.

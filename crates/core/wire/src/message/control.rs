@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::ceiling::Promised;
 use crate::copies::Voice;
-use crate::identity::{History, ProcessId};
+use crate::identity::{History, ProcessId, TimelineId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
@@ -82,6 +82,14 @@ pub enum RootRequest {
         /// Drawn at random by the sender.
         secret: u64,
     },
+    /// From level 3, by a program whose last epoch the root has not got to, because the nodes have gone back. The root ends the
+    /// epochs up to that one unused, so that the program's next is a later one. Answered by `Beaten`.
+    SkipEpochs {
+        /// The sender's last.
+        through: Epoch,
+        /// As in a `Join`.
+        view_version: u64,
+    },
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].
@@ -125,6 +133,18 @@ pub enum RootReply {
     Hearsay(Box<View>),
     /// The root has nothing more to log of this epoch's secret.
     Proved(Epoch),
+    /// From level 3: `Joined`, once there is a timeline.
+    JoinedWithin(TimelineId, Epoch, ViewUpdate),
+}
+
+impl RootReply {
+    /// Answers a `Join`, with the `update` that leads to the sender's `view`.
+    pub fn joined(epoch: Epoch, view: &View, update: ViewUpdate) -> RootReply {
+        match view.timeline {
+            TimelineId::NONE => RootReply::Joined { epoch, view: update },
+            timeline => RootReply::JoinedWithin(timeline, epoch, update),
+        }
+    }
 }
 
 /// The term that a replica of the root is in, and the entry that admits it. A twin may still report a term that is over.

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::TimelineId;
 use crate::ids::{GroupId, HomeId, NodeId, Term};
 use crate::links::Probe;
 use crate::status::NodeStatus;
@@ -111,10 +112,16 @@ impl Message {
         Message::ToHome(to, request, Voucher::NONE)
     }
 
-    /// A reply, with a voucher for the times in it.
+    /// A reply from before the first timeline, with a voucher for the times in it.
     #[inline(always)]
     pub fn from_home(home: HomeId, reply: HomeReply) -> Message {
-        let voucher = Voucher::of(reply.latest_time());
+        Message::from_home_within(TimelineId::NONE, home, reply)
+    }
+
+    /// The same in any timeline.
+    #[inline(always)]
+    pub fn from_home_within(timeline: TimelineId, home: HomeId, reply: HomeReply) -> Message {
+        let voucher = Voucher::of(reply.latest_time()).within(timeline);
         Message::FromHome(home, reply, voucher)
     }
 }

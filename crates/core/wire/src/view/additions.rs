@@ -10,6 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::View;
+use crate::identity::TimelineId;
 use crate::ids::Epoch;
 use crate::levels::InForce;
 
@@ -22,6 +23,7 @@ enum Addition {
     Level(InForce),
     ClosedAt(Epoch),
     LastEarlyReader(Epoch),
+    Timeline(TimelineId),
 }
 
 impl View {
@@ -30,7 +32,8 @@ impl View {
         let level = (self.level != InForce::default()).then_some(Addition::Level(self.level));
         let reader =
             (self.last_early_reader > 0).then_some(Addition::LastEarlyReader(self.last_early_reader));
-        [level, self.closed_at.map(Addition::ClosedAt), reader].into_iter().flatten().collect()
+        let timeline = (self.timeline != TimelineId::NONE).then_some(Addition::Timeline(self.timeline));
+        [level, self.closed_at.map(Addition::ClosedAt), reader, timeline].into_iter().flatten().collect()
     }
 
     fn take_addition(&mut self, addition: Addition) {
@@ -38,6 +41,7 @@ impl View {
             Addition::Level(level) => self.level = level,
             Addition::ClosedAt(epoch) => self.closed_at = Some(epoch),
             Addition::LastEarlyReader(epoch) => self.last_early_reader = epoch,
+            Addition::Timeline(timeline) => self.timeline = timeline,
         }
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::forcing::Forcing;
 use self::orders::{Duty, Order};
 use self::restores::Purpose;
-use crate::identity::{History, ProcessId, Registration, generation};
+use crate::identity::{History, ProcessId, Registration, TimelineId, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer, Position, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
 use crate::levels::{InForce, Level};
@@ -172,6 +172,9 @@ pub struct View {
     /// The last epoch of a read-only key that was live when level 2 began, or 0. Up to it, a name need not show its key.
     #[serde(skip)]
     pub last_early_reader: Epoch,
+    /// A program's copy is brought up to date only within one timeline.
+    #[serde(skip)]
+    pub timeline: TimelineId,
 }
 
 /// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
@@ -263,6 +266,10 @@ pub enum Change {
         /// The name of a link with that key.
         peer: u64,
     },
+    /// From level 3: the log does not show the start of its leader's process, so every node may have been put back.
+    Timeline(TimelineId),
+    /// From level 3: this epoch ends [unused](crate::message::RootRequest::SkipEpochs), if it is the next.
+    Skipped(Epoch),
 }
 
 /// Brings a copy of the view up to date.
@@ -352,6 +359,7 @@ impl View {
             level: InForce::default(),
             closed_at: None,
             last_early_reader: 0,
+            timeline: TimelineId::NONE,
         }
     }
 
@@ -503,6 +511,8 @@ impl View {
             &Change::Rekeyed { epoch, peer } => {
                 self.computes.entry(epoch).and_modify(|compute| compute.peer = peer);
             }
+            &Change::Timeline(timeline) => self.timeline = timeline,
+            &Change::Skipped(epoch) => self.next_epoch += u64::from(epoch == self.next_epoch),
             Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {

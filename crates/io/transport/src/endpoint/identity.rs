@@ -77,6 +77,11 @@ impl Endpoint {
         }
     }
 
+    /// Takes any process of a node again, until the next view.
+    pub fn forget_registrations(&mut self) {
+        self.registrations.clear();
+    }
+
     /// The node's former process may have hung. Its kernel would keep a link open for good, and the new one out of reach.
     fn turn_to(&mut self, node: NodeId, process: ProcessId) {
         let peer = Peer::Node(node);

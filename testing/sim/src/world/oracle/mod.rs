@@ -119,7 +119,8 @@ impl Oracle {
     pub(super) fn hear(&mut self, &Envelope { from, to, ref message }: &Envelope, at: Micros) {
         match message {
             Message::ToHome(home, request, voucher) => {
-                let is_vouched = matches!(from, Peer::Node(_)) || voucher.covers(request.followed_time());
+                let is_vouched = matches!(from, Peer::Node(_))
+                    || voucher.without(voucher.timeline()).covers(request.followed_time());
                 assert!(
                     is_vouched,
                     "{from:?} names a time that it has no voucher for: {request:?}, {voucher:?}"

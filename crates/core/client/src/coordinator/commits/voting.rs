@@ -27,12 +27,12 @@ use smallvec::SmallVec;
 
 use super::held::{Barriers, Held, Wait};
 use super::{Ended, LARGE_BYTES, Ready, Unsent};
-use crate::Shared;
 use crate::coordinator::clock::Clock;
 use crate::coordinator::config::Direct;
 use crate::coordinator::router::Router;
 use crate::coordinator::stamper::Stamper;
 use crate::port::{Caller, Commit, Done, Failure};
+use crate::{Cache, Shared};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
 const LIGHT_LOAD: usize = 4;
@@ -87,7 +87,7 @@ struct Ballot {
     home: HomeId,
     /// The generation of the route that the prepare took.
     sent_on: Option<u32>,
-    /// The vote is durable at a majority of the home. Never unset.
+    /// The vote is durable at a majority of the home. Unset only by a new timeline.
     yes: bool,
 }
 
@@ -196,7 +196,7 @@ impl<T> Voting<T> {
                 lag_steps,
                 map_version,
                 batch: batch.next(),
-                kept: self.subscription(home, &kept),
+                kept: subscription(home, &kept, &router.cache),
                 checksum: ops.checksum(),
                 ops,
             };
@@ -239,14 +239,17 @@ impl<T> Voting<T> {
         key
     }
 
-    #[inline]
-    fn subscription(&self, home: HomeId, kept: &[(HomeId, Lines)]) -> Option<Box<Subscription>> {
-        if kept.is_empty() {
-            return None;
+    /// The nodes may have lost any yes so far, and no further prepare may leave. So the tries that are out are settled.
+    pub fn forget_votes(&mut self) {
+        if planted(Bug::VotesOutlastTimeline) {
+            return;
         }
-        let lines: Vec<Lines> = kept.iter().filter(|it| it.0 == home).map(|&(_, lines)| lines).collect();
-        let subscriber = || self.shared.cache.subscriber().expect("a try commits only in an epoch");
-        (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
+        for sent in self.sent.values_mut() {
+            sent.ballots.iter_mut().for_each(|ballot| ballot.yes = false);
+            sent.holders.clear();
+            sent.time = Time::ZERO;
+        }
+        self.held = Held::default();
     }
 
     /// Another program has sent a prepare in this epoch's name, and a home would vote on no lower order. Returns false if that leaves
@@ -324,7 +327,7 @@ impl<T> Voting<T> {
         let mut buffer = std::mem::take(&mut sent.buffer).try_into_mut().unwrap_or_default();
         buffer.clear();
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
-        self.shared.learn_time(time);
+        self.shared.learn_time(time, &router.cache);
         self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer.into())), clock, router)
     }
 
@@ -445,6 +448,16 @@ impl<T> Voting<T> {
     pub fn is_settling_any(&self) -> bool {
         !self.settling.is_empty()
     }
+}
+
+#[inline]
+fn subscription(home: HomeId, kept: &[(HomeId, Lines)], cache: &Cache) -> Option<Box<Subscription>> {
+    if kept.is_empty() {
+        return None;
+    }
+    let lines: Vec<Lines> = kept.iter().filter(|it| it.0 == home).map(|&(_, lines)| lines).collect();
+    let subscriber = || cache.subscriber().expect("a try commits only in an epoch");
+    (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
 }
 
 impl<T> Sent<T> {

@@ -4,6 +4,7 @@
 //! ones for ever, which is that of the [`Claims`]. The [`Executors`] have both at once. All follow the same few events in the life of a try or a slot, and the methods here
 //! are all of those events. None is replicated: after a failover, caches start afresh and sections claim again.
 
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
 use holdfast_wire::message::{Prepare, SessionId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
@@ -32,9 +33,12 @@ pub(super) struct Interests {
 
 impl Interests {
     pub fn new(term: Term, cx: &Host) -> Interests {
+        // Without timelines, only this shows a cache that the term has recurred.
+        let is_needed = cx.view.timeline == TimelineId::NONE;
+        let first_sequence = if is_needed { cx.shared.config.first_feed_sequence } else { 0 };
         Interests {
             claims: Claims::new(&cx.timers),
-            feed: Feed::new(term, cx.shared.config.first_feed_sequence, cx.shared.config.feed_changes),
+            feed: Feed::new(term, first_sequence, cx.shared.config.feed_changes),
             executors: Executors::new(term),
             busy: BusyLines::new(cx.shared.config.layout.border()),
         }
