@@ -79,7 +79,10 @@ def _is_handler_without_its_frame(frame: FrameType) -> bool:
     has_deleted = any(name not in variables for name in parameters)
     numbers = {argument for argument in _arguments(frame) if type(argument) in (int, signal.Signals)}
     if len(parameters) >= 2 and parameters[-1].endswith("frame") and parameters[-1] not in variables:
-        return True
+        # A body may delete a data frame too, but that follows no signal's number.
+        number = variables.get(parameters[-2], signal.SIGINT)
+        if type(number) in (int, signal.Signals) and number in signal.valid_signals():
+            return True
     suspects = signal.valid_signals() if has_deleted else signal.valid_signals() & numbers
     return any(getattr(signal.getsignal(number), "__code__", None) is code for number in suspects)
 

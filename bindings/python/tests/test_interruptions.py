@@ -228,6 +228,23 @@ def test_no_retry_drops_an_exception_that_came_of_an_interruption(space, name, t
         space.run(body)
 
 
+def test_a_body_that_deletes_its_data_frame_is_no_handler(space, name):
+    def body(section, frame):
+        del frame
+        read_what_goes_stale(space, section, name)
+        if section.tries == 1:
+            raise ValueError("too few")
+
+    def save(table, dataframe):
+        del dataframe
+        space.run(increase, table)
+
+    space.run(increase, name)
+    space.run(body, [])
+    with pytest.raises(holdfast.Invalid, match="within another"):
+        space.run(lambda _: save(name, []))
+
+
 def test_a_bodys_own_exception_is_retried_during_and_after_an_interruption(space, name):
     def body(section):
         read_what_goes_stale(space, section, name)
