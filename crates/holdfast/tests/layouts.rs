@@ -87,6 +87,12 @@ fn a_root_that_has_no_layout_refuses_another_type() {
     let (_cluster, space, shop) = start();
     space.run(|section| section.root_set("shop", shop.addr())).unwrap();
     assert_refused(open::<Job>(&space), "has no layout");
+    // A C program that is told that its root differs may replace it.
+    let json = Layout::of::<old::Shop>().to_json();
+    let wanted = RootType { tag: 0, layout: json.as_bytes() };
+    let differs =
+        space.run(|section| block_on(section.as_async().root_match(b"shop", wanted)).map(|it| it.is_err()));
+    assert_refused(differs, "has no layout");
     let too_large = space.run(|section| section.record_layout::<[Job; 2]>("shop"));
     assert_refused(too_large, "32 bytes in this program, but its block only 16");
     // Setting it says what lies there.

@@ -152,7 +152,8 @@ impl AsyncSection {
 
 /// The same for bindings, whose layouts are JSON.
 impl AsyncSection {
-    /// A root's address, or null. If it was set as another type or has no layout, the inner error says so, and the try goes on.
+    /// A root's address, or null. If it was set as another type, the inner error says so, and the try goes on.
+    /// One that has no layout fails the try: it may well be of this type, and a program that is told otherwise may replace it.
     pub async fn root_match(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Result<Addr>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         section.require_own_names(name, wanted.layout)?;
@@ -160,7 +161,7 @@ impl AsyncSection {
         if root.addr == 0 {
             return Ok(Ok(Addr::NULL));
         }
-        let Some(stored) = root.layout else { return Ok(Err(lacks_layout(name))) };
+        let Some(stored) = root.layout else { return Err(section.refuse_by_reads(lacks_layout(name)).await) };
         let compared = section.compare_root(name, root, wanted).await?;
         if compared.is_ok() {
             section.require_stored_names(name, stored).await?;
@@ -202,12 +203,7 @@ impl AsyncSection {
 
     /// See [`Section::root_if`].
     pub async fn root_get_if(&mut self, name: &[u8], wanted: RootType<'_>) -> Result<Addr> {
-        let OneCall { section, .. } = &mut OneCall::begin(self);
-        let root = section.root_value(name).await?;
-        if root.addr != 0 && root.layout.is_none() {
-            return Err(section.refuse_by_reads(lacks_layout(name)).await);
-        }
-        Ok(section.root_match(name, wanted).await?.unwrap_or(Addr::NULL))
+        Ok(self.root_match(name, wanted).await?.unwrap_or(Addr::NULL))
     }
 
     /// See [`Section::set_root`].
