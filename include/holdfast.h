@@ -123,7 +123,7 @@ hf_status hf_root_get_tagged(hf_section *section, const char *name, hf_addr *add
 hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr, uint64_t tag);
 /* The same with a layout too: JSON that describes the type and all that it leads to, as in
  * crates/holdfast/layouts.md. A root whose tag or layout differs, or that has no layout, is HF_INVALID.
- * But if `differs` is not NULL, such a root reads as 0 and sets *differs, and hf_last_error says why.
+ * But if `differs` is not NULL, one that differs reads as 0 and sets it, and hf_last_error says how.
  * It is always HF_INVALID if either layout has two fields that are alike and not both named.
  * The two setters above drop a root's layout. */
 hf_status hf_root_get_typed(hf_section *section, const char *name, uint64_t tag, const char *layout,
@@ -241,9 +241,10 @@ hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, s
  * all of those that it depends on, and is NULL, 0 if there are none. They must not change afterwards.
  * The bytes are read only now, and should hold no address. It must read no thread-local variable, and
  * must check its input, which any program that may write can send.
- * It runs only where the locale and the time zone are its caller's, and the stack is as large. A call
- * from a thread in another floating-point mode than the definition's runs in that thread. So does one
- * that returns an HF_CONFLICT of its own on the library's thread.
+ * It runs only where the locale and the time zone are its caller's, and the stack is as large. If it
+ * uses the zone, its program must not set that only for a moment, which can go unseen.
+ * A call from a thread in another floating-point mode than the definition's runs in that thread. So
+ * does one that returns an HF_CONFLICT of its own on the library's thread.
  * Processes run each other's calls if they have declared the same bytes for the same function, name,
  * output_len and floating-point mode, and had the same builds of the executable and of all libraries
  * loaded then. Code that was made at run time runs only in its own process, as does any beside a

@@ -1,5 +1,9 @@
 ---
-status: fixed
+status: limit
+kind: unseen-code
+summary: A shared procedure in C or Rust that uses the time zone or C++'s global locale gets another one, if its executor's program sets that and puts it back within one run. Those belong to the whole process, so that program races with its own procedure, and the C library keeps no count of such changes.
+workaround: Set them before you attach, or pass the offset as input.
+tests: [`no_call_counts_that_has_run_in_a_passing_zone`](../../crates/holdfast/tests/zones.rs)
 ---
 # call-sees-passing-zone: a call runs in a time zone that its executor's program has set for a moment
 
@@ -27,6 +31,6 @@ None closes the gap, and the last three change what correct programs do, so none
 
 **The end of it.** Only a `plain::call`, which declines before it uses the zone, and an explicitly shared procedure now reach an executor: [unwatched-calls](../decisions/unwatched-calls.md). For the second, a zone is state that it depends on, and which must not change. The guarantees say so.
 
-**Tests.** `a_passing_locale_spoils_no_call_and_a_zone_that_comes_back_ends_executing`, and the case `a_time_zone` of `nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer`.
+**Tests.** `no_call_counts_that_has_run_in_a_passing_zone`, and the case `a_time_zone` of `nor_does_one_by_a_constant_a_copy_a_name_or_a_function_pointer`.
 
 **Cost.** A process whose executor has seen two changes runs its calls at the speed of sections from then on. A call runs again in its caller if its run met a `setlocale`, even one that changed nothing.

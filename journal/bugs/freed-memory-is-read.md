@@ -28,6 +28,6 @@ New handles would need a serial number, to be compared with one in the block. Ev
 From the code, every element would also need that word's home, and 0.2.0 would refuse each new array for its key size. A new layout number would do likewise, so no rolling upgrade could share new arrays. It was not kept.
 Nor can any such number help the handles that are stored already, or a pointer to an element, which is only an address.
 
-**Fix.** [Serials](../decisions/serials.md), from level 3 on. No check is dropped for a lost home any more. A pointer to an element stays an address, which is undefined once its block is freed.
+**Fix.** [Serials](../decisions/serials.md), from level 3 on. No check is dropped for a lost home any more. That leaves [a pointer to an element](freed-pointer.md), and [an old handle whose memory was taken again before the upgrade](old-handle-reused-early.md).
 
 **Tests.** `so_is_one_whose_memory_has_been_allocated_again`, `a_destroyed_array_is_refused`, `a_destroyed_map_or_queue_is_refused_and_does_not_pass_for_empty`, `show_says_that_a_collection_was_destroyed` and `test_a_destroyed_collection_is_refused`.

@@ -1,5 +1,9 @@
 ---
-status: fixed
+status: limit
+kind: unseen-code
+summary: A shared procedure in C or Rust gets the executor's value of a thread-local variable, or of one that its declaration leaves out or that changes later. Only the compiler pass could show what it reads: without that, a false declaration and a true one give the library the same arguments.
+workaround: Declare all that it reads, or pass that as input. Or do not share it.
+tests: [`a_shared_procedure_sees_a_variable_that_its_declaration_leaves_out`](../../crates/ffi/tests/suite/calls.rs)
 ---
 # undeclared-state: a procedure reads the executor's value of a variable that was not declared
 
@@ -27,6 +31,6 @@ Each ends with no call running in another process. A program gets that today by 
 
 **It was wider than this.** It took no declaration at all: `hf_define` and `Space(file)` gave a procedure an executor in its own process, where 799 of 800 busy calls read another thread's thread-local.
 
-**Fix.** Such calls stay in their threads, and `depends_on` is gone: [unwatched-calls](../decisions/unwatched-calls.md). A false declaration in C or Rust is the program's fault, which the guarantees state, so its expected failure was deleted.
+**Fix.** Such calls stay in their threads, and `depends_on` is gone: [unwatched-calls](../decisions/unwatched-calls.md). A false declaration in C or Rust is the program's fault, and stays a limit.
 
 **Tests.** `a_c_procedure_sees_its_callers_variables_and_thread_locals`, `a_lambda_that_is_not_watched_stays_in_its_thread` and `a_procedure_that_is_not_shared_stays_in_its_callers_thread`.

@@ -28,9 +28,12 @@ C++ aligns a small array by creating a page of elements and lowering the handle'
 | Mark each block that is allocated at level 3, in a spare bit of the heap's entry | Chosen. No old collection can lie in such a block. |
 
 So there is no pass over the data that could be killed halfway. A bucket or a front gains the old collections' common serial in the section that next writes it, and then needs the heap no more.
-A try fixes its era at its first use. Otherwise a load that saw the level rise would put a collection without a serial in a marked block, and lose it. Backups carry the bit, as format 5. A restore into a cluster below level 3 drops it.
+A try fixes its era at its first use. Otherwise a load that saw the level rise would put a collection without a serial in a marked block, and lose it. Backups carry the bit, as format 5.
+At first a restore into a cluster below level 3 dropped it, and so did a backup that began before `--finish`. Stale handles then passed again, so both are now refused.
 
-No design can help a handle whose memory was allocated again before level 3: its successor may have the same 32 bytes.
+The old block must hold all of the collection's first allocation. At first only its first byte counted, so a small block there let a stale handle into all that lay behind it.
+
+No design can help a handle [whose memory was allocated again before level 3](../bugs/old-handle-reused-early.md): its successor may have the same 32 bytes.
 
 ## Costs
 

@@ -72,7 +72,8 @@ pub struct RestoreArgs {
 }
 
 fn describe(summary: Summary) -> String {
-    let Summary { data_bytes, later_passes, changed_bytes, blocks, roots, checksum, is_salvaged } = summary;
+    let Summary { data_bytes, later_passes, changed_bytes, blocks, roots, checksum, is_salvaged, .. } =
+        summary;
     let mark = if is_salvaged { format!(". It is {SALVAGED}") } else { String::new() };
     let changes = match later_passes {
         0 => String::new(),
@@ -222,6 +223,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut operator = Operator::new(&file)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
+    restore.check_level(&turn).with_context(cannot_restore)?;
     close(&mut operator, &turn, summary.checksum)?;
     restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;

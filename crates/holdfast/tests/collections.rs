@@ -446,6 +446,22 @@ fn so_is_one_whose_memory_has_been_allocated_again() {
 }
 
 #[test]
+fn a_pointer_to_an_element_of_a_destroyed_array_is_refused() {
+    let (_cluster, space) = start();
+    let array = run(&space, |section| Array::from_slice(section, &[7_u64; 8]));
+    let element = array.at(0).unwrap();
+    run(&space, |section| {
+        array.destroy(section)?;
+        section.alloc_at(array.addr(), 64)?;
+        section.write(array.addr(), &[8])
+    });
+    let read = space.run(|section| section.load(element));
+    holdfast_known::known_issue("freed-pointer", "reads as", || {
+        assert!(read.is_err(), "it reads as {read:?}")
+    });
+}
+
+#[test]
 fn keys_that_were_chosen_to_collide_make_a_map_no_deeper() {
     /// Sixteen buckets, and then eight at each depth, by the first table's hash.
     fn collides(key: &u64) -> bool {

@@ -39,7 +39,7 @@ fn count(section: &mut Section, (): &()) -> holdfast::Result<[u8; 2]> {
 }
 
 #[test]
-fn a_passing_locale_spoils_no_call_and_a_zone_that_comes_back_ends_executing() {
+fn no_call_counts_that_has_run_in_a_passing_zone() {
     set_zone(USUAL);
     let cluster = Cluster::start(1, 1);
     let space = Space::attach(cluster.cluster_file()).unwrap();
@@ -68,6 +68,11 @@ fn a_passing_locale_spoils_no_call_and_a_zone_that_comes_back_ends_executing() {
 
     call_through(|| [c"C.UTF-8", c"C"].into_iter().for_each(set_locale));
     assert_eq!(misled.load(SeqCst), 0, "a call has run in another locale");
+
+    call_through(|| [OTHER, USUAL].into_iter().for_each(set_zone));
+    holdfast_known::known_race("call-sees-passing-zone", "in another zone", || {
+        assert_eq!(misled.load(SeqCst), 0, "a call has run in another zone")
+    });
 
     set_zone(OTHER);
     call_until(&|| executed.load(SeqCst) > 0);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use holdfast_known::known_race;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{Running, compile, program, run, shell};
@@ -168,13 +169,23 @@ fn nor_do_two_libraries_with_no_build_id_whose_files_were_replaced_by_one() {
 
 #[test]
 fn nor_do_two_releases_of_a_plugin_in_one_process() {
+    run_plugins("-DHAS_LAMBDA", "holdfast");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn two_releases_of_a_plugin_each_run_their_own_plain_call() {
+    run_plugins("-DHAS_LAMBDA -DIS_PLAIN", "holdfast-plain");
+}
+
+fn run_plugins(lambdas_options: &str, package: &str) {
     let cluster = Cluster::start(1, 1);
     let source = program("cpp/calls/plugins.cpp");
-    for (name, options) in [("lambda", "-DHAS_LAMBDA"), ("procedure", "-fno-gnu-unique")] {
+    for (name, options) in [("lambda", lambdas_options), ("procedure", "-fno-gnu-unique")] {
         for price in [10, 12] {
             let compiler = format!("g++ -std=c++17 -O1 -shared -fPIC -DPRICE={price} {options}");
             fs::rename(
-                compile(&cluster, &compiler, &source, "holdfast"),
+                compile(&cluster, &compiler, &source, package),
                 cluster.folder().join(format!("{name}{price}.so")),
             )
             .unwrap();
@@ -191,6 +202,13 @@ fn a_c_procedure_sees_its_callers_variables_and_thread_locals() {
 #[test]
 fn a_shared_procedure_sees_the_variables_that_it_declares() {
     run_other_bodies("-Wl,--build-id", "declared_variables");
+}
+
+#[test]
+fn a_shared_procedure_sees_a_variable_that_its_declaration_leaves_out() {
+    known_race("undeclared-state", "got.where.build == BUILD", || {
+        run_other_bodies("-Wl,--build-id", "omitted_variables")
+    });
 }
 
 #[test]

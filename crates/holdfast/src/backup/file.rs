@@ -56,7 +56,6 @@ pub struct Writer<W> {
     out: W,
     record: Vec<u8>,
     summary: Summary,
-    era: Era,
 }
 
 impl<W: Write> Writer<W> {
@@ -66,8 +65,11 @@ impl<W: Write> Writer<W> {
         Ok(Writer {
             out,
             record: Vec::new(),
-            summary: Summary { checksum: format.into(), ..Summary::default() },
-            era,
+            summary: Summary {
+                checksum: format.into(),
+                needs_level_3: era == Era::New,
+                ..Summary::default()
+            },
         })
     }
 
@@ -111,7 +113,7 @@ impl<W: Write> Writer<W> {
 
     /// After all pages, and in address order.
     pub fn blocks(&mut self, blocks: &[(Bytes, Era)]) -> io::Result<()> {
-        let mark = if self.era == Era::New { NEW_ERA } else { 0 };
+        let mark = if self.summary.needs_level_3 { NEW_ERA } else { 0 };
         self.summary.blocks += blocks.len();
         blocks.chunks(MAX_BODY_BYTES / 16).try_for_each(|blocks| {
             self.record(BLOCKS, |body| {
@@ -222,7 +224,8 @@ pub fn read(
     let (mut roots, mut merger, mut last_start) = (Roots::new(), Merger::default(), 0);
     // The bounds of the new era's blocks that the merger holds.
     let mut new = BTreeSet::new();
-    let mut summary = Summary { checksum, ..Summary::default() };
+    let needs_level_3 = u32::from_le_bytes(format) == FORMAT;
+    let mut summary = Summary { checksum, needs_level_3, ..Summary::default() };
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
         fill(&mut head)?;

@@ -56,6 +56,15 @@ pub enum BackupError {
          quieter time, or start the nodes with a larger --memory-budget"
     )]
     Outrun,
+    /// The file's format was chosen at level 2, and cannot hold what level 3 adds.
+    #[error("the cluster's upgrade was finished during this backup. Take it again")]
+    Upgraded,
+    /// The file was taken at level 3, and the cluster is below that.
+    #[error(
+        "it was taken at level 3, and this cluster is at a lower one. Upgrade its nodes and run `holdfast upgrade --finish` \
+         first, or restore an earlier backup"
+    )]
+    NeedsUpgrade,
     /// The file is cut short, or fails a check; the text says which.
     #[error("it is not a whole backup: {0}. Use another copy")]
     Damaged(&'static str),
@@ -99,6 +108,8 @@ pub struct Summary {
     pub checksum: u64,
     /// It was taken from a salvage. So it may lack commits, hold parts of sections, and hold tries that failed.
     pub is_salvaged: bool,
+    /// It was taken at level 3 or later, so programs of level 2 cannot use its collections.
+    pub needs_level_3: bool,
 }
 
 /// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too, and while outcomes
@@ -113,7 +124,8 @@ pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
 ///
 /// The heap's metadata waits in a temporary file, of up to an eighth of the data's size.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
-    let mut writer = Writer::begin(out, space.begin_async().era())?;
+    let era = space.begin_async().era();
+    let mut writer = Writer::begin(out, era)?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }
@@ -136,6 +148,9 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
         writing.join().expect("writing does not panic")?;
         copied
     })?;
+    if space.begin_async().era() != era {
+        return Err(BackupError::Upgraded);
+    }
     let mut merger = Merger::default();
     let mut walk = Walk::new(transcript.books);
     while let Some(blocks) = block_on(walk.next(&mut transcript))? {

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::file::{self, Pages, Part};
 use super::stage::{Stage, WRITTEN};
 use super::{BackupError, Progress, Summary, copy, writers};
-use crate::heap::books::Books;
+use crate::heap::books::{Books, Era};
 use crate::heap::{Roots, Scribe, Sheets};
 use crate::{Error, Options, Space};
 
@@ -136,8 +136,17 @@ fn explain(error: BackupError) -> BackupError {
 }
 
 impl Restore {
+    /// Fails if the cluster's level is too low for the backup. It writes nothing.
+    pub fn check_level(&self, turn: &Turn) -> Result<(), BackupError> {
+        if self.backup.summary.needs_level_3 && turn.space.begin_async().era() == Era::Old {
+            return Err(BackupError::NeedsUpgrade);
+        }
+        Ok(())
+    }
+
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
     pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
+        self.check_level(turn)?;
         self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
     }
 
@@ -151,7 +160,6 @@ impl Restore {
             Ok(stage.write(section)?)
         })?;
         let Restore { backup, mut scribe } = self;
-        let present_era = space.begin_async().era();
         let done = AtomicU64::new(0);
         let all = backup.summary.data_bytes + backup.summary.changed_bytes;
         let is_wanted =
@@ -198,8 +206,7 @@ impl Restore {
                     if block.end > backup.data_end {
                         return Err(CHANGED);
                     }
-                    // Programs of level 2 would misread the mark of the new era.
-                    scribe.enter(block, era.min(present_era))?;
+                    scribe.enter(block, era)?;
                     if scribe.page_count() >= open_pages + BOOK_PAGES_AT_ONCE {
                         sections_of(scribe.finished_pages()).into_iter().try_for_each(&mut send)?;
                         open_pages = scribe.page_count();
@@ -227,7 +234,6 @@ mod tests {
     use crate::backup::file::Writer;
     use crate::backup::stage::RUNS_PER_SECTION;
     use crate::block_on;
-    use crate::heap::books::Era;
 
     /// Two users of one turn stand for two copies of one process.
     #[test]

@@ -2,7 +2,7 @@
 
 use super::handle::{Handle, Kind, invalid};
 use crate::heap::books::PAGE;
-use crate::space::witnesses::Witness;
+use crate::space::witnesses::{Proof, Witness};
 use crate::{Addr, AsyncSection, Result};
 
 /// Beside a longer read, a round trip for the witness alone hardly counts.
@@ -63,9 +63,8 @@ pub(super) async fn read(
 pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> {
     array.expect(Kind::Array)?;
     section.ask_postponed().await?;
-    if let Some(seal) = witness(array).seal {
-        let heaps_entry = Witness { collection: array.addr(), seal: None };
-        section.prefetch_with(heaps_entry, &[(seal.addr, size_of::<u64>())]).await?;
+    if let Proof::Seal { addr, .. } = witness(array).proof {
+        section.prefetch_with(Witness::in_heap(array.addr()), &[(addr, size_of::<u64>())]).await?;
     }
     section.ask_witness(witness(array)).await?;
     // Freeing zeroes only blocks of a page or more.

@@ -13,7 +13,7 @@ use holdfast_wire::space::LINE_BYTES;
 use super::block::Header;
 use super::handle::{Handle, Kind};
 use crate::heap::books::Era;
-use crate::space::witnesses::{Seal, Witness, was_destroyed};
+use crate::space::witnesses::{Proof, Witness, was_destroyed};
 use crate::{Addr, AsyncSection, Ptr, Result, chance};
 
 const SERIAL_BITS: u32 = 40;
@@ -46,14 +46,16 @@ impl Handle {
     /// Only for a collection that has a seal or no serial.
     #[inline]
     pub(super) fn witness(&self, unit_bytes: usize) -> Witness {
+        let len = self.block_bytes(unit_bytes);
         // It is the block's last word, so that a small overrun misses it.
-        let addr = Addr(self.addr.wrapping_add(self.block_bytes(unit_bytes)).wrapping_sub(8));
-        Witness { collection: self.addr(), seal: self.serial().map(|serial| Seal { addr, serial }) }
+        let addr = Addr(self.addr.wrapping_add(len).wrapping_sub(8));
+        let proof = self.serial().map_or(Proof::OldBlock { len }, |serial| Proof::Seal { addr, serial });
+        Witness { collection: self.addr(), proof }
     }
 
     /// Writes the serial into a collection that has just been allocated.
     pub(super) fn mark(&self, section: &mut AsyncSection, unit_bytes: usize) -> Result<()> {
-        let Some(Seal { addr, serial }) = self.witness(unit_bytes).seal else { return Ok(()) };
+        let Proof::Seal { addr, serial } = self.witness(unit_bytes).proof else { return Ok(()) };
         if self.has_seal() {
             return section.store(Ptr::at(addr), &serial);
         }
@@ -66,12 +68,12 @@ impl Handle {
         self.serial().unwrap_or(if section.era() == Era::New { OLD_SERIAL } else { 0 })
     }
 
-    /// Fails unless the first block that begins with this line is this collection's. Its first blocks have `block_bytes`.
+    /// Fails unless the first block that begins with this line is this collection's. A bucket or a whole shard has `unit_bytes`.
     pub(super) async fn expect_own(
         &self,
         section: &mut AsyncSection,
         line: &[u8],
-        block_bytes: usize,
+        unit_bytes: usize,
     ) -> Result<()> {
         let found = Header::parse(line).serial;
         if found == self.serial().unwrap_or(OLD_SERIAL) {
@@ -85,13 +87,13 @@ impl Handle {
             return Ok(());
         }
         // Boxed, so that the rare path does not make every operation's future larger.
-        Box::pin(section.ask_witness(self.witness(block_bytes))).await
+        Box::pin(section.ask_witness(self.witness(unit_bytes))).await
     }
 
     /// Fetches some first blocks, and with them what [`Handle::expect_own`] may need of the heap.
     pub(super) async fn prefetch(&self, section: &mut AsyncSection, ranges: &[(Addr, usize)]) -> Result<()> {
         if self.leans_on_heap(section) {
-            return section.prefetch_with(Witness { collection: self.addr(), seal: None }, ranges).await;
+            return section.prefetch_with(Witness::in_heap(self.addr()), ranges).await;
         }
         section.prefetch(ranges).await
     }

@@ -68,7 +68,7 @@ impl Shard {
         if is_blank(line) && (addr == self.root() || is_old_and_small) {
             return Ok(());
         }
-        self.queue.expect_own(section, line, self.block_bytes).await
+        self.queue.expect_own(section, line, 2 * self.block_bytes).await
     }
 
     /// What the next entry's priority was when the front was prefetched. It can cause no conflict.

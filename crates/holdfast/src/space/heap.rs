@@ -231,18 +231,20 @@ impl AsyncSection {
         *self.heap.era.get_or_insert_with(|| Era::at(self.attempt.required_level()))
     }
 
-    /// That of the live block that holds the byte at `addr`. At a block's start that reads one line of the books, which no
+    /// Whether one live block of the old era holds all these bytes. At a block's start that reads one line of the books, which no
     /// other block shares if this one has a page or more.
-    pub(super) async fn era_at(&mut self, addr: Addr) -> Result<Option<Era>> {
-        let offset = offset_of(addr);
+    pub(super) async fn is_in_old_block(&mut self, addr: Addr, len: u64) -> Result<bool> {
+        let (offset, books) = (offset_of(addr), self.books());
+        let holds = |block: &Bytes| block.end - offset >= len;
         if self.is_private(offset) {
-            return Ok(self.private_block_at(offset).map(|_| self.era()));
+            return Ok(self.private_block_at(offset).filter(holds).is_some() && self.era() == Era::Old);
         }
-        if let Some(era) = survey::era_from(self.books(), self, offset).await? {
-            return Ok(Some(era));
-        }
-        let Some(block) = self.block_around(offset).await? else { return Ok(None) };
-        survey::era_from(self.books(), self, block.start).await
+        let block = match survey::block_from(books, self, offset).await? {
+            None => self.block_around(offset).await?,
+            block => block,
+        };
+        let Some(block) = block.filter(holds) else { return Ok(false) };
+        Ok(survey::era_from(books, self, block.start).await? == Some(Era::Old))
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.

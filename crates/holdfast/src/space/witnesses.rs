@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use super::OneCall;
 use super::heap::offset_of;
-use crate::heap::books::{ENTRY_BYTES, Era};
+use crate::heap::books::{self, Era, HEADER_BYTES};
+use crate::heap::memory::len_of;
 use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result};
 
@@ -20,15 +21,22 @@ const WITNESSES_PER_STEP: usize = 1024;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Witness {
     pub collection: Addr,
-    /// Without one, the heap must have a block of the [old era](Era::Old) there.
-    pub seal: Option<Seal>,
+    pub proof: Proof,
 }
 
-/// A word that holds a collection's serial for as long as that lives.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Seal {
-    pub addr: Addr,
-    pub serial: u64,
+pub(crate) enum Proof {
+    /// A word that holds the collection's serial for as long as that lives.
+    Seal { addr: Addr, serial: u64 },
+    /// One block of the [old era](Era::Old) holds so many bytes from the collection's start. A shorter one has taken its place.
+    OldBlock { len: u64 },
+}
+
+impl Witness {
+    /// For fetching the heap's entry at this address.
+    pub fn in_heap(collection: Addr) -> Witness {
+        Witness { collection, proof: Proof::OldBlock { len: 0 } }
+    }
 }
 
 #[derive(Default)]
@@ -68,9 +76,11 @@ impl AsyncSection {
     fn holds_on_pinned_page(&self, witness: Witness) -> bool {
         let Some((offset, len)) = self.range_of(witness) else { return false };
         let mut word = [0; 8];
-        let holds = |word: [u8; 8]| match witness.seal {
-            Some(seal) => word == seal.serial.to_le_bytes(),
-            None => Era::of(&word) == Some(Era::Old),
+        let holds = |word: [u8; 8]| match witness.proof {
+            Proof::Seal { serial, .. } => word == serial.to_le_bytes(),
+            Proof::OldBlock { len } => {
+                Era::of(&word) == Some(Era::Old) && books::block_len(&word) >= Some(len)
+            }
         };
         self.attempt.read_pinned(offset, &mut word[..len]) && holds(word)
     }
@@ -80,14 +90,14 @@ impl AsyncSection {
         if self.has_heard(witness) {
             return Ok(());
         }
-        let holds = match witness.seal {
-            Some(Seal { addr, serial }) => {
+        let holds = match witness.proof {
+            Proof::Seal { addr, serial } => {
                 let mut word = [0; 8];
                 self.read(addr, &mut word).await?;
                 word == serial.to_le_bytes()
             }
             // Boxed, so that the rare path does not make every operation's future larger.
-            None => Box::pin(self.era_at(witness.collection)).await? == Some(Era::Old),
+            Proof::OldBlock { len } => Box::pin(self.is_in_old_block(witness.collection, len)).await?,
         };
         if !holds {
             return Err(was_destroyed(witness.collection));
@@ -131,9 +141,12 @@ impl AsyncSection {
     /// What asking it reads first, unless that needs no fetching.
     fn range_of(&self, witness: Witness) -> Option<(u64, usize)> {
         let start = offset_of(witness.collection);
-        let range = match witness.seal {
-            Some(seal) => (self.inside(seal.addr, size_of::<u64>())?, size_of::<u64>()),
-            None => (survey::header_of(self.books(), start)?.start, ENTRY_BYTES as usize),
+        let range = match witness.proof {
+            Proof::Seal { addr, .. } => (self.inside(addr, size_of::<u64>())?, size_of::<u64>()),
+            Proof::OldBlock { .. } => {
+                let header = survey::header_of(self.books(), start)?;
+                (header.start, HEADER_BYTES.min(len_of(&header) as usize))
+            }
         };
         (!self.is_private(start)).then_some(range)
     }

@@ -228,7 +228,7 @@ const ARRAYS: u32 = 200;
 
 /// The arrays lie apart, and the process has no cache, so that nothing comes early by chance.
 fn many_arrays() -> (Cluster, Space, Vec<Array<u8>>) {
-    // No home that seems lost is asked about an array, and one may on a crowded machine.
+    // A home that seems lost is asked again, and one may on a crowded machine.
     let cluster = Cluster::start_with(3, HOMES, |layout| layout.timing.failover_ms = 1000);
     let create =
         |section: &mut Section| (0..ARRAYS).map(|_| Array::create(section, STRIPE as usize)).collect();
@@ -278,6 +278,18 @@ fn and_so_they_do_at_another_index_in_each() {
     let (_cluster, space, arrays) = many_arrays();
     let elements = Vec::from_iter(arrays.iter().zip((0..STRIPE as usize).step_by(1024).cycle()));
     assert_shared_by_arrays(read_one_of_each(&space, &elements).unwrap());
+}
+
+#[test]
+fn a_read_only_try_that_is_run_by_hand_shares_its_round_trips_among_arrays() {
+    let (_cluster, space, arrays) = many_arrays();
+    let mut section = space.begin_read_only().unwrap();
+    section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.addr(), 1)))).unwrap();
+    arrays.iter().for_each(|array| assert_eq!(array.get(&mut section, 0), Ok(0)));
+    let round_trips = section.footprint().round_trips;
+    holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
+        assert_shared_by_arrays(round_trips)
+    });
 }
 
 /// Nothing checks such a try when it ends.

@@ -153,7 +153,7 @@ fn programs_whose_bodies_yield_hold_up_nobody_for_long() {
 fn nor_does_one_hold_up_its_own_threads_calls() {
     const BOUND: Duration = Duration::from_secs(2);
     let (_cluster, space) = start();
-    let procedure = space.define("bump", |section, (): &()| bump(section, at(0), 1)).unwrap();
+    let procedure = space.define_shared("bump", (), |section, (): &()| bump(section, at(0), 1)).unwrap();
     let mut section = space.begin().unwrap();
     let (end, mut longest) = (Instant::now() + BOUND * 5, Duration::ZERO);
     while Instant::now() < end && longest < BOUND {

@@ -205,10 +205,22 @@ fn an_arrays_other_elements_are_used_while_its_first_home_is_lost() {
     }
 }
 
-/// A restart stands in for an election, which would be over too soon. The home counts as lost only after 15 s.
+/// An array of this length ends in its seal, at a third home.
+const LEN: usize = 2 * STRIPE as usize;
+
 #[test]
 fn a_destroyed_array_is_refused_while_its_first_home_fails_over() {
-    const LEN: usize = 2 * STRIPE as usize;
+    write_to_a_destroyed_array_during_a_failover(0, LEN - 1);
+}
+
+#[test]
+fn a_destroyed_array_is_refused_while_its_seals_home_fails_over() {
+    write_to_a_destroyed_array_during_a_failover(LEN, LEN / 2);
+}
+
+/// The home of the array's byte `end` fails over, and the element `written` lies at another.
+/// A restart stands in for an election, which would be over too soon. The home counts as lost only after 15 s.
+fn write_to_a_destroyed_array_during_a_failover(end: usize, written: usize) {
     let mut cluster = Cluster::start_with(3, 3, |layout| {
         layout.replicas = 1;
         layout.timing.failover_ms = 3000;
@@ -217,15 +229,15 @@ fn a_destroyed_array_is_refused_while_its_first_home_fails_over() {
     let [creator, space] = [attach(&cluster), attach(&cluster)];
     [&creator, &space].iter().for_each(|it| it.set_timeout(Duration::from_secs(60)));
     let arrays = || std::iter::repeat_with(|| creator.run(|it| Array::<u8>::create(it, LEN)).unwrap());
-    let beginning_at = |home| arrays().find(|array| space.home_of(array.addr()) == Some(home)).unwrap();
-    let (live, destroyed) = ([0; 8].map(beginning_at), beginning_at(1));
+    let ending_at = |home| arrays().find(|it| space.home_of(it.addr() + end as u64) == Some(home)).unwrap();
+    let (live, destroyed) = ([0; 8].map(ending_at), ending_at(1));
     creator.run(|section| destroyed.destroy(section)).unwrap();
     let leader = cluster.leader_of(1);
     cluster.kill(leader);
     std::thread::sleep(Duration::from_millis(200));
     // After eight others, the question is left for the commit.
     let write_after = |others: &[Array<u8>]| {
-        space.run(|it| others.iter().chain([&destroyed]).try_for_each(|array| array.set(it, LEN - 1, &7)))
+        space.run(|it| others.iter().chain([&destroyed]).try_for_each(|array| array.set(it, written, &7)))
     };
     std::thread::scope(|scope| {
         let writers = [&[][..], &live].map(|others| scope.spawn(move || write_after(others)));
@@ -237,21 +249,26 @@ fn a_destroyed_array_is_refused_while_its_first_home_fails_over() {
     });
 }
 
-/// The first home of many arrays hangs after a try has written their last elements, which lie elsewhere.
+/// The home of many arrays' byte `end` hangs after a try has set their element `written`, which lies elsewhere.
 /// Returns the commit's result, and how often it waited.
-fn commit_to_arrays_of_a_hung_home(timeout: Duration) -> (Result<(), Error>, u32) {
-    const LEN: usize = 2 * STRIPE as usize;
+fn commit_to_arrays_of_a_hung_home(
+    end: usize,
+    written: usize,
+    timeout: Duration,
+) -> (Result<(), Error>, u32) {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
     let [creator, space] = [attach(&cluster), attach(&cluster)];
-    let beginning_at = |home, count| {
+    let ending_at = |home, count| {
         let arrays = std::iter::repeat_with(|| creator.run(|it| Array::<u8>::create(it, LEN)).unwrap());
-        Vec::from_iter(arrays.filter(|array| space.home_of(array.addr()) == Some(home)).take(count))
+        Vec::from_iter(
+            arrays.filter(|array| space.home_of(array.addr() + end as u64) == Some(home)).take(count),
+        )
     };
-    let [checked_at_once, arrays] = [beginning_at(0, 8), beginning_at(1, 20)];
+    let [checked_at_once, arrays] = [ending_at(0, 8), ending_at(1, 20)];
     let leader = cluster.leader_of(1);
     let mut section = space.begin().unwrap();
-    checked_at_once.iter().for_each(|array| array.set(&mut section, 0, &7).unwrap());
-    arrays.iter().for_each(|array| array.set(&mut section, LEN - 1, &7).unwrap());
+    checked_at_once.iter().for_each(|array| array.set(&mut section, end.min(written), &7).unwrap());
+    arrays.iter().for_each(|array| array.set(&mut section, written, &7).unwrap());
     cluster.pause(leader);
     space.set_timeout(timeout);
     let before = section.footprint().round_trips;
@@ -260,20 +277,22 @@ fn commit_to_arrays_of_a_hung_home(timeout: Duration) -> (Result<(), Error>, u32
 
 #[test]
 fn so_are_those_of_many_arrays() {
-    assert_eq!(commit_to_arrays_of_a_hung_home(Duration::from_secs(60)).0, Ok(()));
+    assert_eq!(commit_to_arrays_of_a_hung_home(0, LEN - 1, Duration::from_secs(60)).0, Ok(()));
 }
 
 /// The timeout is too short to find the home lost.
 #[test]
 fn a_commit_does_not_wait_out_its_timeout_for_each_array() {
-    let (result, waits) = commit_to_arrays_of_a_hung_home(Duration::from_millis(20));
+    let (result, waits) = commit_to_arrays_of_a_hung_home(0, LEN - 1, Duration::from_millis(20));
     assert!(waits <= 3, "the commit waited {waits} times for {result:?}");
+    let (result, waits) = commit_to_arrays_of_a_hung_home(LEN, LEN / 2, Duration::from_millis(20));
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?} without the seals");
+    assert!(waits <= 3, "the commit waited {waits} times for the seals");
 }
 
 /// The elements that are written lie at a third home, which would take them.
 #[test]
 fn a_destroyed_array_takes_no_write_however_long_the_home_of_either_end_is_lost() {
-    const LEN: usize = 2 * STRIPE as usize;
     for end in [0, LEN] {
         let mut cluster = Cluster::start_with(3, 3, |layout| {
             layout.replicas = 1;

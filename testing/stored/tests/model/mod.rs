@@ -100,7 +100,7 @@ impl Thing {
         })
     }
 
-    fn destroy(self, section: &mut Section) -> Result<()> {
+    pub fn destroy(self, section: &mut Section) -> Result<()> {
         match self {
             Thing::Array(array) => array.destroy(section),
             Thing::Map(map) => map.destroy(section),

@@ -50,7 +50,7 @@ static void begin_work(void) {
   hf_procedure procedure = own_build == 1 ? first : second;
   if (strcmp(kind, "trampoline") == 0) procedure = trampoline_to(procedure);
   if (strcmp(kind, "library") == 0 || strcmp(kind, "replaced") == 0) procedure = by_library;
-  if (strcmp(kind, "declared") == 0) procedure = by_variable;
+  if (strcmp(kind, "declared") == 0 || strcmp(kind, "omitted") == 0) procedure = by_variable;
   if (strcmp(kind, "replaced") == 0) {
     hf_status library_procedure(hf_section *, const void *, size_t, void *, void *);
     static hf_status (*body)(hf_section *, const order *, ticket *, int) = next;
@@ -87,6 +87,12 @@ static void libraries(void) { differ_in("library"); }
 static void replaced_libraries(void) { differ_in("replaced"); }
 static void declared_variables(void) { differ_in("declared"); }
 
+/* A worker fails its check, and so ends this, as soon as the two share an executor. */
+static void omitted_variables(void) {
+  differ_in("omitted");
+  for (const double began = seconds(); seconds() - began < LONGEST_WAIT_S;) await_progress();
+}
+
 static void variables(void) {
   CHECK(setenv("KIND", "variable", true) == 0);
   for (int worker = 0; worker < 4; ++worker) {
@@ -97,4 +103,4 @@ static void variables(void) {
 }
 
 CROWD_MAIN(CASE(functions), CASE(trampolines), CASE(libraries), CASE(replaced_libraries), CASE(variables),
-           CASE(declared_variables))
+           CASE(declared_variables), CASE(omitted_variables))

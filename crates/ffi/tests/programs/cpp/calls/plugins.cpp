@@ -1,12 +1,21 @@
 // A host that loads two releases of one plugin in turn. With -DPRICE this is such a release.
 #include <dlfcn.h>
 
+#ifdef IS_PLAIN
+#include <holdfast/plain.hpp>
+#endif
+
 #include "../check.hpp"
 
 #if defined(PRICE) && defined(HAS_LAMBDA)
 struct Tariff {
   static long ask(const holdfast::Space &attached) {
+#ifdef IS_PLAIN
+    holdfast::plain::use(attached);
+    return holdfast::plain::call(nullptr, [] { return PRICE; });
+#else
     return attached.call(0, [](holdfast::Section &) { return PRICE; });
+#endif
   }
 };
 extern "C" long price(const char *file) { return Tariff::ask(holdfast::Space(file)); }

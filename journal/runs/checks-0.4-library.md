@@ -1,0 +1,45 @@
+# Checks of the library for 0.4
+
+A model that wrote none of it tried to break serials, roots with no layout, `pop_many` and the approximate length, unwatched calls, and Python's interruptions.
+
+## What ran
+- A C program kept 24 arrays, maps and queues against their counts, destroyed them, and tried their stale handles. It ran on the real 0.3.0, then in both releases at once while the nodes were killed and upgraded in turn.
+  It stayed attached through `upgrade --finish`, with loads, paused nodes, and killed and paused programs. Backups of each stage went into clusters of both releases.
+- In Python, five consumers used `pop_many` on 1 and 64 shards while nodes were paused. Each of 3,000 entries came once, and no wake-up was missed.
+- A timer's handler ran sections at a busy counter, and raised. All 22 exceptions came out, and the count was right.
+- The 21st of 30 arrays was destroyed and replaced. Every kind of Python section refused it.
+
+## Findings
+
+| finding | outcome |
+|---|---|
+| A backup of level 3 restored into a cluster of level 2. Stale handles passed again, and programs of 0.3.0 could not use its collections. | Refused. |
+| A backup that `--finish` overtook kept format 4, and lost the marks of level 3. | It fails, and says to take it again. |
+| A small block of level 2 at an old collection's start let its stale handle into blocks of level 3 behind it. | Fixed: the block must hold the whole first allocation. |
+| A stale old handle overwrites a block of level 2 that took all its memory. | [Open](../bugs/old-handle-reused-early.md). No migration can end it. |
+| `hf_root_get_typed` with `differs` called a root with no layout different, and gave 0. A program of 0.3.0 that replaces such a root would have dropped its data. | It is `HF_INVALID`. |
+| A Python body that deleted its parameter `frame` passed for a signal's handler. | [Fixed](../bugs/py-interruptions.md), but for a narrower case. |
+| Read-only sections begun by hand, and retries, wait for each array. | [Reopened](../bugs/many-arrays-crawl.md). |
+
+## Three faults of the program
+All three reasons stand. Each is a [limit](../../docs/reference/limits.md) now, with an expected failure.
+
+| limit | why |
+|---|---|
+| [undeclared-state](../bugs/undeclared-state.md) | It takes an explicit, false declaration. The only cure is to take shared procedures from C and Rust. |
+| [call-sees-passing-zone](../bugs/call-sees-passing-zone.md) | It takes a shared procedure, and a program that changes the zone while that may run. `holdfast.h` promised the caller's zone with no exception, and now names this one. |
+| [freed-pointer](../bugs/freed-pointer.md) | It takes a pointer that is kept between sections, or left linked. The stale and the right pointer have the same bits. |
+
+## Changed tests
+
+| test | verdict |
+|---|---|
+| `a_collection_is_not_called_damaged_by_lines_that_are_out_of_date` | As strict. It puts back an empty map's real bytes in place of zeros, and any `Invalid` still fails it. |
+| `collections_of_layout_1_are_still_read_and_written` | As strict, on that release's real data. The map is checked key by key, and `use_up` empties the queues. |
+| The tests of roots | As strict. What opened before is now refused, and the checks of tags and sizes have moved to `record_layout`. |
+| `an_arrays_other_elements_are_used_while_its_first_home_is_lost`, `so_are_those_of_many_arrays` | Still true of the first home. That a section goes on without the check's home was given up on purpose, since it let stale writes through. |
+| `a_destroyed_array_is_refused_while_its_first_home_fails_over`, `a_commit_does_not_wait_out_its_timeout_for_each_array` | Weaker: the fault no longer met the check. Each now runs at the seal's home too. |
+| The tests of calls that moved to `plain::call` or to shared procedures | As strict. `forged.cpp` is stricter, since it waits for 50 runs in an executor. |
+| `own_thread.cpp`, for the cases `depends-on-skips-fields` and `depends-on-skips-more` | As strict. It has all four kinds of difference, and also demands that no executor ran. |
+| The expected failures of `undeclared-state` and `call-sees-passing-zone` | They had been deleted, and are back. |
+| `nor_does_one_hold_up_its_own_threads_calls`, `nor_do_two_releases_of_a_plugin_in_one_process` | Weaker, though unchanged: their calls no longer took the executors' path. The first now shares its procedure, and the second has a twin with `plain::call`. |
