@@ -59,7 +59,9 @@ fn the_page_shows_sections_faults_and_recoveries() {
     assert!(state["samples"].as_array().unwrap().iter().any(|sample| sample["p99_ms"].as_f64() > Some(0.0)));
 
     cluster.kill(1);
-    eventually("the fault shows", || get(address, "/state.json").contains("Down: node 1"));
+    // On a busy machine another node may miss the same survey, and one event then names both.
+    let tells_of_it = |text: &str| text.starts_with("Down: ") && text.contains("node 1");
+    eventually("the fault shows", || get(address, "/state.json").split('"').any(tells_of_it));
     assert_eq!((metric(address, "healthy"), metric(address, "node_up{node=\"1\"}")), (0.0, 0.0));
     cluster.start_node(1);
     eventually("the recovery shows", || get(address, "/state.json").contains("Healthy again"));

@@ -169,8 +169,9 @@ static std::size_t heap_in_use_below(int levels) {
 }
 
 static void nested_sections_take_memory_in_proportion() {
-  const std::size_t at_top = heap_in_use_below(1), for_few = heap_in_use_below(150) - at_top, for_many = heap_in_use_below(1500) - at_top;
-  CHECK(for_many < 12 * for_few);
+  // Each takes 2 KiB. A ratio to a few levels would magnify what the library's own threads free meanwhile.
+  const std::size_t at_top = heap_in_use_below(1);
+  CHECK(heap_in_use_below(1500) < at_top + 1500 * 2560);
 }
 
 // Boost throws these in a suspended fiber that is being destroyed.
