@@ -1,6 +1,10 @@
 //! Every planted bug is caught: by the staged test that is meant for it. Seeds do not count: one that stood
 //! in for a test would hide that the test no longer stages what it says.
 
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use holdfast_planted::{Bug, plant};
 use holdfast_sim::seed::{Options, run};
 
@@ -133,12 +137,27 @@ fn every_planted_bug_is_caught() {
 fn wide_seeds_catch_deposed_leaders_and_fenced_programs() {
     // The rarest is caught by one seed in 150.
     const SEEDS: u64 = 2_000;
-    let first_to_catch = |bug| {
-        plant(bug);
-        (0..SEEDS).find(|&seed| run(seed, Options { wide: true, ..Options::default() }).failure.is_some())
+    // On one thread the longest search would outlast all other tests.
+    let one_that_catches = |bug| {
+        let (next, found) = (AtomicU64::new(0), OnceLock::new());
+        let search = || {
+            plant(bug);
+            let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+            for seed in seeds.take_while(|&seed| seed < SEEDS && found.get().is_none()) {
+                if run(seed, Options { wide: true, ..Options::default() }).failure.is_some() {
+                    let _ = found.set(seed);
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..crate::seeds::threads() {
+                scope.spawn(search);
+            }
+        });
+        found.into_inner()
     };
     let bugs = [Bug::NoticePastCeiling, Bug::AnyHomeShips, Bug::LeaseIgnored, Bug::FenceWithoutLeap];
-    let searches = bugs.map(|bug| (bug, std::thread::spawn(move || first_to_catch(bug))));
+    let searches = bugs.map(|bug| (bug, std::thread::spawn(move || one_that_catches(bug))));
     for (bug, search) in searches {
         let seed = search.join().unwrap().unwrap_or_else(|| panic!("{bug:?} is missed"));
         println!("{bug:?} is caught by seed {seed}");
