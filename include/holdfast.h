@@ -44,7 +44,8 @@ typedef enum hf_status {
   HF_DENIED = 7,      /* the cluster file's key is refused, or does not allow this */
   HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
   HF_CANCELLED = 9,   /* for a body to return from hf_run: drop the writes, and do not retry */
-  HF_EXPIRED = 10     /* a snapshot is too old, or the nodes have dropped its state: take another */
+  HF_EXPIRED = 10,    /* a snapshot is too old, or the nodes have dropped its state: take another */
+  HF_LAPSED = 11      /* a claim on a job has ended, so the try saved nothing: drop the result */
 } hf_status;
 
 /* What went wrong in this thread's last failed call, in words. */

@@ -105,6 +105,22 @@ hf_status hf_queue_walk(hf_section *section, const hf_collection *queue, size_t 
                         hf_entries_visitor visit, void *arg);
 hf_status hf_queue_destroy(hf_section *section, const hf_collection *queue);
 
+/* Names a claim on a job: see docs/guides/claims.md. Copy it freely, and keep it beyond its section. */
+typedef struct hf_claim { uint64_t slot, token; } hf_claim;
+/* Takes an entry out as hf_queue_pop does. It returns to the queue if this program is fenced, or after
+ * `time_limit_ms` unless that is 0, if the claim has not been completed or released by then. */
+hf_status hf_queue_claim(hf_section *section, const hf_collection *queue, uint32_t wait_ms,
+                         uint32_t time_limit_ms, hf_claim *claim, uint64_t *priority, void *value,
+                         size_t value_len, bool *found);
+/* Ends the claim for good. Call it in the section that saves the job's result. If the claim has ended
+ * already, the try fails with HF_LAPSED, so each job is completed once. */
+hf_status hf_queue_complete(hf_section *section, const hf_collection *queue, const hf_claim *claim);
+/* Ends the claim, and puts its entry back. It is refused likewise. */
+hf_status hf_queue_release(hf_section *section, const hf_collection *queue, const hf_claim *claim);
+/* The entries that are under a claim, in no particular order. */
+hf_status hf_queue_claimed(hf_section *section, const hf_collection *queue, size_t value_len,
+                           hf_entries_visitor visit, void *arg);
+
 #ifdef __cplusplus
 }
 #endif

@@ -68,6 +68,14 @@ class Array {
   hf_collection handle_{};
 };
 
+// A job that a worker has taken from a queue. It returns there unless it is completed. Its destructor does nothing.
+template <class T>
+struct Claim {
+  uint64_t priority;
+  T value;
+  hf_claim ticket;
+};
+
 namespace detail {
 
 // What both queues do. Lower priorities leave first.
@@ -112,6 +120,30 @@ class QueueBase {
     return shown.decode();
   }
 
+  // Takes an entry out as `pop` does. It returns to the queue if this program is fenced, or after `time_limit`
+  // unless that is zero, if the claim has not been completed or released by then.
+  template <class In, IfSection<In> = 0>
+  std::optional<Claim<T>> claim(In&& in, Wait wait = {}, Wait time_limit = {}) const {
+    Claim<T> job;
+    bool found = false;
+    operate(in, Mode::writing, [&, queue = handle_, ms = to_ms(wait), limit_ms = to_ms(time_limit)](hf_section* section) {
+      return hf_queue_claim(section, &queue, ms, limit_ms, &job.ticket, &job.priority, &job.value, sizeof(T), &found);
+    }, &found);
+    return found ? std::optional(job) : std::nullopt;
+  }
+
+  // Ends the claim for good. Call it in the section that saves the job's result. If the claim has ended already,
+  // the section throws Lapsed and saves nothing, so each job is completed once.
+  template <class In>
+  void complete(In&& in, const Claim<T>& job) const { end(hf_queue_complete, in, job); }
+  // Ends the claim, and puts its entry back. It is refused likewise.
+  template <class In>
+  void release(In&& in, const Claim<T>& job) const { end(hf_queue_release, in, job); }
+
+  // The entries that are under a claim, in no particular order.
+  template <class In>
+  std::vector<Entry> claimed(In&& in) const { return list(hf_queue_claimed, in); }
+
   // About how many entries it has, from a sample. It conflicts with no push or pop, so it is only a hint.
   template <class In>
   uint64_t approximate_size(In&& in) const {
@@ -142,13 +174,7 @@ class QueueBase {
 
   // Every entry, shard by shard in the order of leaving. It reads the whole queue.
   template <class In>
-  std::vector<Entry> entries(In&& in) const {
-    Shown<In, uint64_t, T> shown;
-    operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
-      return hf_queue_walk(section, &queue, sizeof(T), shown.visit_all, &shown);
-    });
-    return shown.decode();
-  }
+  std::vector<Entry> entries(In&& in) const { return list(hf_queue_walk, in); }
 
   // Frees the queue, but nothing that its entries point to.
   template <class In>
@@ -160,6 +186,10 @@ class QueueBase {
   void push(uint64_t priority, const T& value) const { push(PlainSection(), priority, value); }
   std::optional<Entry> pop(Wait wait = {}) const { return pop(PlainSection(), wait); }
   std::vector<Entry> pop_many(size_t count, Wait wait = {}) const { return pop_many(PlainSection(), count, wait); }
+  std::optional<Claim<T>> claim(Wait wait = {}, Wait time_limit = {}) const { return claim(PlainSection(), wait, time_limit); }
+  void complete(const Claim<T>& job) const { complete(PlainSection(), job); }
+  void release(const Claim<T>& job) const { release(PlainSection(), job); }
+  std::vector<Entry> claimed() const { return claimed(PlainSection()); }
   uint64_t approximate_size() const { return approximate_size(PlainSection()); }
   std::optional<Entry> peek() const { return peek(PlainSection()); }
   bool remove(uint64_t priority, const T& value) const { return remove(PlainSection(), priority, value); }
@@ -178,6 +208,22 @@ class QueueBase {
   }
 
  private:
+  template <class In>
+  std::vector<Entry> list(decltype(hf_queue_walk)* function, In& in) const {
+    Shown<In, uint64_t, T> shown;
+    operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
+      return function(section, &queue, sizeof(T), shown.visit_all, &shown);
+    });
+    return shown.decode();
+  }
+
+  template <class In>
+  void end(decltype(hf_queue_complete)* function, In& in, const Claim<T>& job) const {
+    operate(in, Mode::writing, [function, queue = handle_, ticket = job.ticket](hf_section* section) {
+      return function(section, &queue, &ticket);
+    });
+  }
+
   template <class Function, class In, class... More>
   bool change(Function* function, In& in, uint64_t priority, const T& value, More... more) const {
     static_assert(detail::compares_as_bytes<T>, "values are compared as bytes: leave no padding, or queue a pointer or an id");

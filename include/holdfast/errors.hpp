@@ -34,6 +34,7 @@ using Denied = ErrorOf<HF_DENIED>;
 using Forgotten = ErrorOf<HF_FORGOTTEN>;
 using Cancelled = ErrorOf<HF_CANCELLED>;
 using Expired = ErrorOf<HF_EXPIRED>;
+using Lapsed = ErrorOf<HF_LAPSED>;
 
 // HF_CONFLICT or HF_FENCED: the next try may well succeed. Space::run catches it for you.
 struct Retry : Error {
@@ -60,6 +61,7 @@ namespace detail {
     case HF_FORGOTTEN: throw Forgotten(what);
     case HF_CANCELLED: throw Cancelled(what);
     case HF_EXPIRED: throw Expired(what);
+    case HF_LAPSED: throw Lapsed(what);
     default: throw Invalid(what);
   }
 }

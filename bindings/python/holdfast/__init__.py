@@ -4,7 +4,7 @@
 docs/guides/python.md is the guide.
 """
 
-from ._collections import Array, Map, Queue, ShardedQueue
+from ._collections import Array, Claim, Map, Queue, ShardedQueue
 from ._containers import Container
 from ._declare import Ptr, f32, f64, i8, i16, i32, i64, i128, u8, u16, u32, u64, u128
 from ._errors import (
@@ -15,6 +15,7 @@ from ._errors import (
     Fenced,
     Forgotten,
     Invalid,
+    Lapsed,
     NoSpace,
     OutsideTry,
     Unavailable,
@@ -27,8 +28,8 @@ from ._section import Section
 from ._space import Snapshot, Space, attach
 
 __all__ = [
-    "Array", "Cell", "Conflict", "Container", "Denied", "Error", "Expired", "Fenced", "Field", "Forgotten", "Invalid",
-    "Map", "NoSpace", "Object", "Opaque", "OutsideTry", "Ptr", "Queue", "Section", "ShardedQueue", "Snapshot", "Space",
-    "Span", "Struct", "Type", "Unavailable", "Unknown", "address", "attach", "copy", "f32", "f64", "i8", "i16", "i32",
-    "i64", "i128", "record", "type_of", "u8", "u16", "u32", "u64", "u128",
+    "Array", "Cell", "Claim", "Conflict", "Container", "Denied", "Error", "Expired", "Fenced", "Field", "Forgotten",
+    "Invalid", "Lapsed", "Map", "NoSpace", "Object", "Opaque", "OutsideTry", "Ptr", "Queue", "Section", "ShardedQueue",
+    "Snapshot", "Space", "Span", "Struct", "Type", "Unavailable", "Unknown", "address", "attach", "copy", "f32", "f64",
+    "i8", "i16", "i32", "i64", "i128", "record", "type_of", "u8", "u16", "u32", "u64", "u128",
 ]  # fmt: skip

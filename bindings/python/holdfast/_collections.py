@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping, MutableMapping
+from dataclasses import dataclass
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
 
@@ -277,6 +278,15 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         self._raw.map_destroy()
 
 
+@dataclass(frozen=True)
+class Claim(Generic[T]):
+    """A job that a worker has taken from a queue. It outlives its section, though a pointer in `value` does not."""
+
+    priority: int
+    value: T
+    ticket: bytes
+
+
 class Queue(Collection, Generic[T], shows="Queue"):
     """A priority queue. The lowest priority leaves first, and equal ones in their order of arrival."""
 
@@ -296,6 +306,29 @@ class Queue(Collection, Generic[T], shows="Queue"):
     def pop_many(self, count: int, wait: float = 0) -> list[tuple[int, T]]:
         """Takes out `count` entries, or all if there are fewer. It waits as `pop` does."""
         return self._entries(self._raw.queue_pop_many(count, wait))
+
+    def claim(self, wait: float = 0, time_limit: float | None = None) -> Claim[T] | None:
+        """Takes an entry out as `pop` does.
+
+        It returns to the queue if this program is fenced, or after `time_limit` seconds, unless the claim has ended.
+        """
+        claimed = self._raw.queue_claim(wait, time_limit)
+        if claimed is None:
+            return None
+        (priority, value), ticket = claimed
+        return Claim(priority, self._decode(value), ticket)
+
+    def complete(self, claim: Claim[T]) -> T:
+        """Ends the claim for good, and gives its value again. If it has ended already, the try fails as `Lapsed`."""
+        return self._decode(self._raw.queue_complete(claim.ticket))
+
+    def release(self, claim: Claim[T]) -> None:
+        """Ends the claim, and puts its entry back. It is refused as `complete` is."""
+        self._raw.queue_release(claim.ticket)
+
+    def claimed(self) -> list[tuple[int, T]]:
+        """The entries that are under a claim, in no particular order."""
+        return self._entries(self._raw.queue_claimed())
 
     def approximate_len(self) -> int:
         """About how many entries it has, from a sample. It conflicts with no push or pop, so it is only a hint."""

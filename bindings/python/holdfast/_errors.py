@@ -40,6 +40,10 @@ class Forgotten(Error):
     """The cluster can no longer tell whether the try committed."""
 
 
+class Lapsed(Error):
+    """The claim has ended: its job went back to the queue, or was completed or released. The try saved nothing."""
+
+
 class Expired(Error):
     """The snapshot is older than the program allowed, or a home no longer has its state."""
 

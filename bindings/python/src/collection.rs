@@ -13,6 +13,7 @@ type HandleBytes = [u8; size_of::<Handle>()];
 type CursorBytes = [u8; size_of::<Cursor>()];
 type MapEntries = Vec<(Vec<u8>, Vec<u8>)>;
 type QueueEntry = (u64, Vec<u8>);
+type TicketBytes = [u8; size_of::<queue::Ticket>()];
 
 /// A [`step`] that fails the try if it fails itself.
 macro_rules! operate {
@@ -166,6 +167,38 @@ impl Collection {
         operate!(py, self.attempt, |section| {
             self.handle.expect_sizes(size_of::<u64>(), self.value_size)?;
             queue::pop_many(section, &self.handle, count, timeout).await
+        })
+    }
+
+    fn queue_claim(
+        &self,
+        py: Python<'_>,
+        seconds: f64,
+        time_limit: Option<f64>,
+    ) -> PyResult<Option<(QueueEntry, TicketBytes)>> {
+        let (wait, time_limit) = (duration(seconds)?, time_limit.map(duration).transpose()?);
+        let mut value = self.blank_value();
+        let claimed = operate!(py, self.attempt, |section| {
+            queue::claim(section, &self.handle, &mut value, wait, time_limit).await
+        })?;
+        Ok(claimed.map(|(priority, ticket)| ((priority, value), cast(ticket))))
+    }
+
+    fn queue_complete(&self, py: Python<'_>, ticket: TicketBytes) -> PyResult<Vec<u8>> {
+        operate!(py, self.attempt, |section| {
+            self.handle.expect_sizes(size_of::<u64>(), self.value_size)?;
+            queue::complete(section, &self.handle, cast(ticket)).await
+        })
+    }
+
+    fn queue_release(&self, py: Python<'_>, ticket: TicketBytes) -> PyResult<()> {
+        operate!(py, self.attempt, |section| queue::release(section, &self.handle, cast(ticket)).await)
+    }
+
+    fn queue_claimed(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+        operate!(py, self.attempt, |section| {
+            self.handle.expect_sizes(size_of::<u64>(), self.value_size)?;
+            Ok(queue::claimed(section, &self.handle).await?.entries)
         })
     }
 

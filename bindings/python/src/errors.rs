@@ -9,6 +9,7 @@ import_exception!(holdfast._errors, Expired);
 import_exception!(holdfast._errors, Fenced);
 import_exception!(holdfast._errors, Forgotten);
 import_exception!(holdfast._errors, Invalid);
+import_exception!(holdfast._errors, Lapsed);
 import_exception!(holdfast._errors, NoSpace);
 import_exception!(holdfast._errors, OutsideTry);
 import_exception!(holdfast._errors, Unavailable);
@@ -25,6 +26,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::NoSpace(_) => NoSpace::new_err(text),
         Error::Denied(_) => Denied::new_err(text),
         Error::Expired => Expired::new_err(text),
+        Error::Lapsed => Lapsed::new_err(text),
         Error::Forgotten => Forgotten::new_err(text),
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use holdfast::bytemuck::Zeroable;
 use holdfast::collections::Cursor;
+use holdfast::collections::raw::queue::Ticket;
 use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
 use holdfast::{Addr, AsyncSection, Error, Result, block_on};
 use smallvec::SmallVec;
@@ -274,6 +275,37 @@ export! {
         queue.expect_sizes(size_of::<u64>(), value_len)?;
         let entries = raw::queue::pop_many(section, &queue, count, Duration::from_millis(wait_ms.into())).await?;
         show(&queue, Contents { entries, ..Contents::default() }, (size_of::<u64>(), value_len), visit, arg)
+    }
+
+    fn hf_queue_claim(
+        section, queue: Option<&Handle>, wait_ms: u32, time_limit_ms: u32, claim: Out<Ticket>, priority: Out<u64>,
+        value: *mut u8, value_len: usize, found: Out<bool>
+    ) {
+        let queue = *given(queue)?;
+        let found = cleared(found, "found", false)?;
+        let claim = cleared(claim, "claim", Ticket::zeroed())?;
+        let priority = cleared(priority, "priority", 0)?;
+        let value = zeroed(value, value_len, "value")?;
+        let wait = Duration::from_millis(wait_ms.into());
+        let time_limit = (time_limit_ms > 0).then(|| Duration::from_millis(time_limit_ms.into()));
+        if let Some(claimed) = raw::queue::claim(section, &queue, value, wait, time_limit).await? {
+            (*priority, *claim) = claimed;
+            *found = true;
+        }
+        Ok(())
+    }
+
+    fn hf_queue_complete(section, queue: Option<&Handle>, claim: Option<&Ticket>) {
+        raw::queue::complete(section, given(queue)?, *claim.ok_or_else(|| null("claim"))?).await.map(drop)
+    }
+
+    fn hf_queue_release(section, queue: Option<&Handle>, claim: Option<&Ticket>) {
+        raw::queue::release(section, given(queue)?, *claim.ok_or_else(|| null("claim"))?).await
+    }
+
+    fn hf_queue_claimed(section, queue: Option<&Handle>, value_len: usize, visit: Visitor, arg: *mut u8) {
+        let contents = raw::queue::claimed(section, given(queue)?).await?;
+        show(given(queue)?, contents, (size_of::<u64>(), value_len), visit, arg)
     }
 
     fn hf_queue_approximate_len(section, queue: Option<&Handle>, len: Out<u64>) {

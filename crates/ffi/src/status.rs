@@ -13,7 +13,7 @@ use crate::cancellation::uncancellable;
 #[repr(transparent)]
 pub struct Status(c_uint);
 
-const NAMES: [&CStr; 11] = [
+const NAMES: [&CStr; 12] = [
     c"HF_OK",
     c"HF_CONFLICT",
     c"HF_FENCED",
@@ -25,6 +25,7 @@ const NAMES: [&CStr; 11] = [
     c"HF_FORGOTTEN",
     c"HF_CANCELLED",
     c"HF_EXPIRED",
+    c"HF_LAPSED",
 ];
 
 impl Status {
@@ -42,6 +43,7 @@ impl Status {
             Error::Forgotten => 8,
             Error::Cancelled => 9,
             Error::Expired => 10,
+            Error::Lapsed => 11,
         })
     }
 
@@ -60,6 +62,7 @@ impl Status {
             8 => Error::Forgotten,
             9 => Error::Cancelled,
             10 => Error::Expired,
+            11 => Error::Lapsed,
             other => Error::Invalid(format!("the section's body returned {other}, which is no hf_status")),
         })
     }

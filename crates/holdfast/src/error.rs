@@ -40,6 +40,12 @@ pub enum Error {
         "the snapshot has expired: it is older than was allowed, or a home has dropped its state; take another"
     )]
     Expired,
+    /// The [claim](crate::collections::Claim) has ended: its job went back to the queue, or was completed or released.
+    #[error(
+        "the claim has lapsed: its job went back to the queue, or was completed or released already; nothing was saved, \
+         so drop the result"
+    )]
+    Lapsed,
 }
 
 impl Error {

@@ -1,5 +1,6 @@
 mod model;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -322,4 +323,24 @@ fn a_backup_of_level_3_is_not_restored_at_level_2() {
     assert!(restored.unwrap_err().to_string().contains("holdfast upgrade --finish"));
     drop(turn);
     check(&attach(&cluster)).unwrap();
+}
+
+#[test]
+fn a_queue_of_release_0_3_gains_claims_with_the_upgrade() {
+    let (_turn, mut cluster) = cluster_of_the_last_release();
+    let space = attach(&cluster);
+    let queue = depot(&space).sharded;
+    let claim = |section: &mut Section| queue.claim(section, Duration::ZERO, None);
+    assert!(space.run(claim).unwrap_err().to_string().contains("holdfast upgrade --finish"));
+    finish_upgrade(&cluster, &space);
+
+    let leaver = attach(&cluster);
+    let entries = || BTreeSet::from_iter(space.run(|section| queue.entries(section)).unwrap());
+    let mut expected = entries();
+    (0..20).for_each(|_| assert!(leaver.run(claim).unwrap().is_some()));
+    drop(leaver);
+    let done = space.run(claim).unwrap().unwrap();
+    space.run(|section| queue.complete(section, &done)).unwrap();
+    assert!(expected.remove(&(done.priority, done.value)));
+    cluster.wait_for("the jobs to come back", |_| entries() == expected);
 }

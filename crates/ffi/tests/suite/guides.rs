@@ -77,6 +77,12 @@ fn the_guides_to_loads_and_snapshots() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guide_to_claims() {
+    follow("docs/guides/claims.md", &[]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("examples/migrate/README.md", &["migrate"]);
 }

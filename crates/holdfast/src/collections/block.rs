@@ -16,7 +16,7 @@ pub(super) struct Header {
     pub count: u8,
     /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
     pub height: u32,
-    /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet).
+    /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet). In its root: its [slots](super::slots).
     pub table: u64,
     /// In a first block: see [`super::serial`]. It has the bytes that were always zero before level 3.
     pub serial: u64,

@@ -18,6 +18,7 @@
 
 mod array;
 mod block;
+mod claims;
 mod cursor;
 mod estimate;
 mod handle;
@@ -27,10 +28,11 @@ mod queue;
 mod quiet;
 mod serial;
 mod shard;
+mod slots;
 mod typed;
 
 pub use cursor::Cursor;
-pub use typed::{Array, Map, Queue, ShardedQueue, StringMap};
+pub use typed::{Array, Claim, Map, Queue, ShardedQueue, StringMap};
 
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
 pub mod raw {
@@ -67,6 +69,7 @@ pub mod raw {
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {
+        pub use crate::collections::claims::{Ticket, claim, claimed, complete, release};
         pub use crate::collections::estimate::approximate_len;
         pub use crate::collections::queue::{
             MAX_SHARDS, create, destroy, peek, pop, pop_many, pop_wait, push, remove, reprioritize, walk,

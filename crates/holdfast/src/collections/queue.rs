@@ -14,6 +14,7 @@ use super::block::HEADER_BYTES;
 use super::handle::{Contents, Handle, Kind, invalid};
 use super::quiet::{is_quiet, look, seems_and_is_quiet};
 use super::shard::{PRIORITY_BYTES, Shard};
+use super::slots;
 use crate::lookouts::Finding;
 use crate::{Addr, AsyncSection, Error, Result, chance};
 
@@ -93,7 +94,11 @@ pub async fn pop_many(
 }
 
 /// A shard that is not empty. See [`pop_wait`].
-async fn await_entry(section: &mut AsyncSection, queue: &Handle, timeout: Duration) -> Result<Option<Shard>> {
+pub(super) async fn await_entry(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    timeout: Duration,
+) -> Result<Option<Shard>> {
     let may_quieten = !timeout.is_zero() && queue.count > SCAN_GROWTH && section.is_plain_and_unchanged();
     if let Some(index) = search(section, queue, may_quieten).await? {
         return Ok(Some(Shard::of(queue, index)));
@@ -273,15 +278,17 @@ pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents
     for index in 0..queue.count {
         Shard::of(queue, index).walk(section, &mut contents).await?;
     }
+    contents.allocations.extend(slots::tables(section, queue).await?.1);
     Ok(contents)
 }
 
-/// Frees every shard, with any entries that are left. One shard's handle alone is refused.
+/// Frees every shard, with any entries and claims that are left. One shard's handle alone is refused.
 pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
     if queue.is(Kind::Shard) {
         return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));
     }
     let contents = walk(section, queue).await?;
+    slots::clear(section, queue).await?;
     for index in 0..queue.count {
         Shard::of(queue, index).mark_destroyed(section)?;
     }
@@ -308,7 +315,7 @@ pub(super) fn check(queue: &Handle) -> Result<()> {
     queue.expect_sizes(PRIORITY_BYTES, queue.value_bytes as usize)
 }
 
-fn check_value(queue: &Handle, value: &[u8]) -> Result<()> {
+pub(super) fn check_value(queue: &Handle, value: &[u8]) -> Result<()> {
     check(queue)?;
     queue.expect_sizes(PRIORITY_BYTES, value.len())
 }

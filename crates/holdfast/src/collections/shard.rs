@@ -102,6 +102,32 @@ impl Shard {
         }
     }
 
+    /// Where its [slots](super::slots) begin, if it has ever had a claim.
+    pub async fn slots(self, section: &mut AsyncSection) -> Result<Option<Addr>> {
+        let mut line = [0; LINE_BYTES];
+        section.read(self.root(), &mut line).await?;
+        self.expect_own(section, self.root(), &line).await?;
+        Ok(Some(Addr(Header::parse(&line).table)).filter(|addr| !addr.is_null()))
+    }
+
+    /// Likewise. That address is set only once, so the try need not conflict with changes to the index.
+    pub async fn glance_at_slots(self, section: &mut AsyncSection) -> Result<Option<Addr>> {
+        let mut line = [0; LINE_BYTES];
+        section.prefetch(&[(self.root(), LINE_BYTES)]).await?;
+        section.glance(self.root(), &mut line).await?;
+        let Header { table, serial, .. } = Header::parse(&line);
+        if table != 0 && serial == self.queue.serial_to_store(section) {
+            return Ok(Some(Addr(table)));
+        }
+        self.slots(section).await
+    }
+
+    pub async fn set_slots(self, section: &mut AsyncSection, addr: Addr) -> Result<()> {
+        let mut root = self.index(section, self.root(), None).await?;
+        root.table = addr.0;
+        root.store(section)
+    }
+
     pub async fn peek(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
         let front = self.leaf(section, self.front).await?;
         let Some(entry) = front.entries().next_back() else { return Ok(None) };

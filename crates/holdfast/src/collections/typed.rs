@@ -8,7 +8,7 @@ use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
 use super::cursor::{Cursor, scan};
 use super::handle::{Contents, Handle, STRING_KEYS, whole};
-use super::{array, estimate, key, map, queue};
+use super::{array, claims, estimate, key, map, queue};
 use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
 
@@ -311,6 +311,16 @@ handle! {
     ShardedQueue<T>
 }
 
+/// A job that a worker has taken from a queue. It returns there unless it is completed. Dropping this value changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim<T> {
+    /// The job's priority.
+    pub priority: u64,
+    /// The job.
+    pub value: T,
+    ticket: claims::Ticket,
+}
+
 macro_rules! queue_operations {
     ($($name:ident),+) => {$(
         impl<T: Plain> $name<T> {
@@ -342,6 +352,30 @@ macro_rules! queue_operations {
                     self.0.expect_sizes(size_of::<u64>(), size_of::<T>())?;
                     let entries = queue::pop_many(section, &self.0, count, timeout).await?;
                     decode(&self.0, Contents { entries, ..Contents::default() })
+                }
+
+                /// Takes an entry out as [`pop_wait`](Self::pop_wait) does. It returns to the queue if this program is fenced, or
+                /// once `time_limit` has passed, unless the claim has been completed or released by then.
+                fn claim | claim_async(&self, section, wait: Duration, time_limit: Option<Duration>) -> Option<Claim<T>> {
+                    let mut value = T::zeroed();
+                    let claimed = claims::claim(section, &self.0, bytes_of_mut(&mut value), wait, time_limit).await?;
+                    Ok(claimed.map(|(priority, ticket)| Claim { priority, value, ticket }))
+                }
+
+                /// Ends the claim for good. Call it in the section that saves the job's result. If the claim has ended already,
+                /// the try fails as [`Error::Lapsed`], so each job is completed once.
+                fn complete | complete_async(&self, section, claim: &Claim<T>) -> () {
+                    claims::complete(section, &self.0, claim.ticket).await.map(drop)
+                }
+
+                /// Ends the claim, and puts its entry back. It is refused as [`complete`](Self::complete) is.
+                fn release | release_async(&self, section, claim: &Claim<T>) -> () {
+                    claims::release(section, &self.0, claim.ticket).await
+                }
+
+                /// The entries that are under a claim, in no particular order. It reads every claim, so prefer a read-only section.
+                fn claimed | claimed_async(&self, section) -> Vec<(u64, T)> {
+                    decode(&self.0, claims::claimed(section, &self.0).await?)
                 }
 
                 /// About how many entries it has, from a sample. It conflicts with no push or pop, so the number is only

@@ -344,7 +344,7 @@ impl AsyncSection {
     /// Only for a try whose program has not been told of a failure yet, since this may replace that.
     pub(crate) async fn refuse_by_reads(&mut self, error: Error) -> Error {
         let error = self.fail(error);
-        if matches!(error, Error::Invalid(_) | Error::NoSpace(_))
+        if matches!(error, Error::Invalid(_) | Error::NoSpace(_) | Error::Lapsed)
             && self.in_executor.is_none()
             && let Err(failure) = self.attempt.confirm_current().await
         {

@@ -13,6 +13,7 @@ mod heap;
 mod key;
 mod load;
 mod long_reads;
+pub(crate) mod patrols;
 mod section;
 pub(crate) mod siblings;
 mod snapshot;
@@ -94,6 +95,7 @@ pub(crate) struct Attachment {
     heap: heap::SpaceState,
     calls: Calls,
     pub(crate) lookouts: crate::lookouts::Lookouts,
+    pub(crate) patrols: patrols::Patrols,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -146,6 +148,7 @@ impl Space {
             heap: Default::default(),
             calls: Calls::default(),
             lookouts: Default::default(),
+            patrols: Default::default(),
             sweeper: Sweeper::default(),
             first_lane: Lane::start(
                 &cluster,
@@ -344,6 +347,11 @@ impl Space {
         ClusterId((u128::from_le_bytes(self.0.cluster.id.0) ^ origin).to_le_bytes())
     }
 
+    /// Stored beside an epoch, to say whose it is.
+    pub(crate) fn cluster_hash(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.id_seal().0)
+    }
+
     pub(crate) fn describe(&self, failure: Failure) -> Error {
         if let Some(error) = self.0.blame_key(failure) {
             return error;
@@ -517,7 +525,7 @@ impl Attachment {
     }
 
     /// The lane that has this epoch, or has had it.
-    fn lane_with(&self, epoch: Epoch) -> Option<&Arc<Lane>> {
+    pub(crate) fn lane_with(&self, epoch: Epoch) -> Option<&Arc<Lane>> {
         self.lanes().find(|lane| lane.shared.has_had_epoch(epoch))
     }
 

@@ -67,5 +67,34 @@ static void a_stale_handle_is_refused_where_another_array_lies(void) {
   hf_end(section);
 }
 
-MAIN(CASE(a_cursor_visits_string_keys), CASE(a_queued_entry_is_removed_or_moved),
+static void a_claim_ends_once(void) {
+  hf_section *section = begin(0);
+  hf_collection queue;
+  hf_claim first, second, none;
+  uint64_t priority;
+  char letter;
+  bool found;
+  OK(hf_queue_create(section, 1, 1, &queue));
+  OK(hf_queue_push(section, &queue, 7, "a", 1));
+  OK(hf_queue_claim(section, &queue, 0, 0, &first, &priority, &letter, 1, &found));
+  OK(hf_queue_release(section, &queue, &first));
+  OK(hf_queue_claim(section, &queue, 0, 600000, &second, &priority, &letter, 1, &found));
+  CHECK(found && priority == 7 && letter == 'a');
+  OK(hf_queue_claim(section, &queue, 0, 0, &none, &priority, &letter, 1, &found));
+  CHECK(!found && none.token == 0);
+  OK(hf_commit(section));
+  hf_end(section);
+
+  const hf_claim wild = {8, 1}, *claims[] = {&first, &none, &wild, NULL, &second, &second};
+  const hf_status expected[] = {HF_LAPSED, HF_INVALID, HF_INVALID, HF_INVALID, HF_OK, HF_LAPSED};
+  for (int nth = 0; nth < 6; ++nth) {
+    section = begin(0);
+    IS(expected[nth], hf_queue_complete(section, &queue, claims[nth]));
+    IS(expected[nth], hf_commit(section));
+    hf_end(section);
+  }
+}
+
+MAIN(CASE(a_claim_ends_once), CASE(a_cursor_visits_string_keys),
+     CASE(a_queued_entry_is_removed_or_moved),
      CASE(a_stale_handle_is_refused_where_another_array_lies))

@@ -265,6 +265,7 @@ pub(super) fn encode_failure(error: &Error) -> Vec<u8> {
         Error::Forgotten => (b'f', ""),
         Error::Cancelled => (b'c', ""),
         Error::Expired => (b'e', ""),
+        Error::Lapsed => (b'l', ""),
         Error::Conflict(_) | Error::Fenced | Error::Unknown => {
             unreachable!("a run that ends so is made again")
         }
@@ -281,6 +282,7 @@ pub(super) fn decode_failure(bytes: &[u8]) -> Error {
         Some(b'f') => Error::Forgotten,
         Some(b'c') => Error::Cancelled,
         Some(b'e') => Error::Expired,
+        Some(b'l') => Error::Lapsed,
         _ => Error::Invalid(words),
     }
 }

@@ -11,14 +11,13 @@ use std::ops::RangeInclusive;
 use holdfast_client::{Mode, Port};
 use holdfast_wire::Epoch;
 use holdfast_wire::space::RUN_BYTES;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Sections;
 use crate::chance::unshared;
 use crate::heap::block::Block;
 use crate::heap::memory::{Bytes, Memory};
 use crate::heap::{RootValue, roots, survey};
-use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Space};
+use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE};
 
 /// Its last byte is the version of the records' layout.
 pub(crate) const ROOT_NAME: &[u8] = b"\0holdfast loads 1";
@@ -77,7 +76,7 @@ impl Owner {
     /// Whether the load has been published, or never can be.
     pub fn is_over(&self, sections: &Sections) -> bool {
         self.turn == 0
-            || self.cluster != cluster_of(&sections.space)
+            || self.cluster != sections.space.cluster_hash()
             || sections.lane.shared.is_fenced(self.epoch)
             || sections.space.0.lane_with(self.epoch).is_some() && !sections.space.0.sweeper.is_held(self.id)
     }
@@ -96,10 +95,6 @@ fn write_words(section: &mut AsyncSection, addr: Addr, words: &[u64]) -> Result<
     section.write(addr, bytemuck::cast_slice(words))
 }
 
-fn cluster_of(space: &Space) -> u64 {
-    xxh3_64(&space.id_seal().0)
-}
-
 fn new_turn() -> u64 {
     unshared().max(1)
 }
@@ -114,7 +109,7 @@ pub(super) struct Record {
 impl Record {
     pub async fn open(sections: &Sections, id: u64, epoch: Epoch, rank: Rank) -> Result<Record> {
         let owner =
-            Owner { id, turn: new_turn(), epoch, cluster: cluster_of(&sections.space), arenas: 0, rank };
+            Owner { id, turn: new_turn(), epoch, cluster: sections.space.cluster_hash(), arenas: 0, rank };
         let link = async move |section: &mut AsyncSection| {
             let next = first(section).await?;
             let addr = section.alloc(RECORD_BYTES as usize, section.near_root(ROOT_NAME)).await?;

@@ -1,7 +1,7 @@
 //! Freeing what loads have left: those that failed or were dropped in this process, and those whose process was fenced.
 //!
 //! The heap has no process of its own, so every program has a thread for this. It looks for records when the program attaches, and
-//! whenever an epoch of the cluster has ended. In between it sends nothing.
+//! whenever an epoch of the cluster has ended. In between it sends nothing, unless it has queues to [patrol](crate::space::patrols).
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -10,13 +10,14 @@ use std::sync::{Condvar, Mutex, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{AbortHandle, abortable};
+use futures_util::future::{AbortHandle, abortable, join};
 use holdfast_client::Mode;
 use holdfast_transport::spawn_without_signals;
 
 use super::{Sections, record};
 use crate::heap::roots;
 use crate::lock::lock;
+use crate::space::patrols::TICK;
 use crate::{AsyncSection, Error, Result, Space, block_on};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -102,26 +103,44 @@ impl Sweeper {
         self.called.notify_one();
     }
 
+    /// Has it look at once whether anything is due.
+    pub(crate) fn call(&self) {
+        lock(&self.state).is_called = true;
+        self.called.notify_one();
+    }
+
     fn run(&self, sections: &Sections) {
+        let patrols = &sections.space.0.patrols;
         let (mut fences_swept, mut abandoned_swept) = (None, 0);
+        // When it last swept, and how many loads had been abandoned by then.
+        let mut last_sweep: Option<(Instant, u64)> = None;
         let mut state = lock(&self.state);
         while !state.is_stopped {
             state.is_called = false;
-            let fenced_count = Some(sections.lane.shared.fenced_count());
+            let fenced_count = sections.lane.shared.fenced_count();
             let abandoned_count = state.abandoned_count;
-            if fenced_count != fences_swept || abandoned_count != abandoned_swept {
-                let (work, handle) = abortable(sweep_if_needed(sections, abandoned_count != abandoned_swept));
+            let is_sure = abandoned_count != abandoned_swept;
+            let sweeps = (Some(fenced_count) != fences_swept || is_sure)
+                && last_sweep
+                    .is_none_or(|(at, count)| at.elapsed() >= LOOK_EVERY || count != abandoned_count);
+            let due = patrols.due(fenced_count);
+            if sweeps || !due.is_empty() {
+                let sweep = async { sweeps && sweep_if_needed(sections, is_sure).await.is_ok() };
+                let (work, handle) = abortable(join(sweep, patrols.search(sections, due, fenced_count)));
                 state.under_way = Some(handle);
                 drop(state);
                 self.is_at_work.store(true, Relaxed);
-                if block_on(work) == Ok(Ok(())) {
-                    (fences_swept, abandoned_swept) = (fenced_count, abandoned_count);
+                if block_on(work) == Ok((true, ())) {
+                    (fences_swept, abandoned_swept) = (Some(fenced_count), abandoned_count);
+                }
+                if sweeps {
+                    last_sweep = Some((Instant::now(), abandoned_count));
                 }
                 self.is_at_work.store(false, Relaxed);
                 state = lock(&self.state);
             }
-            let woken =
-                self.called.wait_timeout_while(state, LOOK_EVERY, |it| !it.is_called && !it.is_stopped);
+            let pause = if patrols.is_empty() { LOOK_EVERY } else { TICK };
+            let woken = self.called.wait_timeout_while(state, pause, |it| !it.is_called && !it.is_stopped);
             state = woken.unwrap_or_else(PoisonError::into_inner).0;
         }
     }

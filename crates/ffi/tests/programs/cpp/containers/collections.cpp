@@ -85,6 +85,21 @@ static void threads_wait_and_call() {
   CHECK(done.size() == 160 && atomically([=] { return book->count == 160 && !book->waiting.pop(); }));
 }
 
+static void a_claimed_job_is_completed_once() {
+  using namespace std::chrono_literals;
+  const Shared<Book> shared;
+  Book *const book = &*shared;
+  atomically([=] { book->add(1), book->add(2); });
+  const auto late = restarted([=] { return book->waiting.claim(0s, 50ms); }).value();
+  const auto kept = plain::call(book, [=] { return book->waiting.claim(1min).value(); });
+  const auto again = atomically([=] { return book->waiting.claim(1min); }).value();
+  CHECK(kept.priority + again.priority == 3 && atomically([=] { return book->waiting.claimed().size(); }) == 2);
+  THROWS(holdfast::Lapsed, atomically([=] { book->count = 9, book->waiting.complete(late); }));
+  THROWS(holdfast::Lapsed, plain::call(book, [=] { book->count = 9, book->waiting.release(late); }));
+  restarted([=] { book->waiting.complete(kept), book->waiting.release(again); });
+  CHECK(atomically([=] { return book->count == 2 && book->waiting.claimed().empty() && book->waiting.pop()->second == again.value; }));
+}
+
 static void what_could_go_wrong_silently_is_refused() {
   struct Leg {
     int miles;
@@ -104,4 +119,5 @@ static void what_could_go_wrong_silently_is_refused() {
   CHECK(atomically([&] { return book->by_name.entries().empty() && !book->waiting.peek() && !book->done.peek() && book->count == 0; }));
 }
 
-MAIN(CASE(they_commit_and_restart_with_the_section), CASE(threads_wait_and_call), CASE(what_could_go_wrong_silently_is_refused))
+MAIN(CASE(they_commit_and_restart_with_the_section), CASE(threads_wait_and_call), CASE(a_claimed_job_is_completed_once),
+     CASE(what_could_go_wrong_silently_is_refused))

@@ -1,0 +1,165 @@
+//! Claims: entries that have left a queue for a worker's hands, and that come back unless the worker completes them.
+//!
+//! A claim moves an entry into a [slot](super::slots) of its shard, with a random token. Completing it, releasing it and taking it
+//! back each read that token and clear it, so only one of them commits. Fences and clocks only decide when a claim is taken back.
+
+use std::time::Duration;
+
+use bytemuck::{Zeroable, cast};
+use futures_util::{FutureExt, StreamExt, stream};
+use holdfast_client::Mode;
+
+use super::handle::{Contents, Handle, invalid};
+use super::queue::{await_entry, check, check_value, choose};
+use super::shard::Shard;
+use super::slots::{self, Slot};
+use crate::heap::books::Era;
+use crate::space::patrols::{Search, Sections};
+use crate::space::witnesses::was_destroyed;
+use crate::{Addr, AsyncSection, Error, Result, Space, chance};
+
+/// How many of a shard's lapsed claims one section takes back, and how many such sections run at once.
+const RETURNS_PER_SECTION: usize = 64;
+const RETURNING_SECTIONS: usize = 8;
+
+crate::plain! {
+    /// Names one claim, in any language: `hf_claim` in C.
+    #[derive(Debug, PartialEq, Eq)]
+    pub struct Ticket {
+        slot: u64,
+        token: u64,
+    }
+}
+
+/// Takes an entry out as [`pop_wait`](super::queue::pop_wait) does, and keeps it under a claim. Returns its priority too.
+pub async fn claim(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    value: &mut [u8],
+    wait: Duration,
+    time_limit: Option<Duration>,
+) -> Result<Option<(u64, Ticket)>> {
+    check_value(queue, value)?;
+    section.expect_own_epoch()?;
+    if section.era() == Era::Old {
+        return Err(invalid("claims need level 3: run `holdfast upgrade --finish` first"));
+    }
+    if time_limit == Some(Duration::ZERO) {
+        return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
+    }
+    let search: Search = |sections, key| return_lapsed(sections, cast(key)).boxed_local();
+    // A program that starts after the others have died must not take the queue for finished.
+    if !section.patrol(cast(*queue), search, time_limit.is_some()) && choose(section, queue).await?.is_none()
+    {
+        Box::pin(section.await_patrol(cast(*queue))).await?;
+    }
+    let Some(shard) = await_entry(section, queue, wait).await? else { return Ok(None) };
+    let addr = slots::find_free(section, queue, shard).await?;
+    let Some(priority) = shard.pop(section, value).await? else { return Ok(None) };
+    let space = section.space();
+    let slot = Slot {
+        token: chance::unshared().max(1),
+        epoch: section.attempt.epoch(),
+        cluster: space.cluster_hash(),
+        due: time_limit.map_or(u64::MAX, |limit| micros(space.0.patrols.now().saturating_add(limit))),
+        shard: shard.front.0 ^ disguise(queue),
+    };
+    section.write(addr, &[bytemuck::bytes_of(&slot), &priority.to_le_bytes(), value].concat())?;
+    Ok(Some((priority, Ticket { slot: addr.0, token: slot.token })))
+}
+
+/// Ends the claim, and its entry is gone for good. Returns that entry's value.
+pub async fn complete(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<Vec<u8>> {
+    end(section, queue, ticket).await.map(|(_, _, value)| value)
+}
+
+/// Ends the claim, and puts its entry back, behind those that have its priority.
+pub async fn release(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<()> {
+    let (shard, priority, value) = end(section, queue, ticket).await?;
+    shard.push(section, priority, &value).await
+}
+
+/// The entries that are under a claim, in no particular order.
+pub async fn claimed(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
+    check(queue)?;
+    let held = slots::list(section, queue).await?;
+    Ok(Contents { entries: held.into_iter().flat_map(|it| it.entry).collect(), ..Contents::default() })
+}
+
+/// A claim that holds costs a read and a write of its own slot, and of nothing else.
+async fn end(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<(Shard, u64, Vec<u8>)> {
+    check(queue)?;
+    let addr = Addr(ticket.slot);
+    let mut stored = vec![0; size_of::<Slot>() + queue.entry_bytes()];
+    if ticket.token == 0 || section.inside(addr, stored.len()).is_none() {
+        return Err(invalid("this is no claim: pass what `claim` returned, unchanged"));
+    }
+    section.read(addr, &mut stored).await?;
+    let (slot, entry) = Slot::split(&stored);
+    let shard = (slot.token == ticket.token).then(|| shard_at(queue, slot.shard ^ disguise(queue)));
+    let Some(Some(shard)) = shard else {
+        let first = Shard::of(queue, 0);
+        queue.prefetch(section, &[(first.front, first.block_bytes)]).await?;
+        first.glance_at_front_len(section).await?;
+        return Err(if shard.is_some() {
+            invalid("this claim was made on another queue")
+        } else {
+            Error::Lapsed
+        });
+    };
+    let (priority, value) = entry.split_at(size_of::<u64>());
+    section.write(addr, bytemuck::bytes_of(&Slot::zeroed()))?;
+    Ok((shard, bytemuck::pod_read_unaligned(priority), value.to_vec()))
+}
+
+/// Mixed into a slot's address of its shard, so that a destroyed queue's handle does not pass for its successor's.
+fn disguise(queue: &Handle) -> u64 {
+    queue.serial().unwrap_or(0) << 24
+}
+
+fn shard_at(queue: &Handle, front: u64) -> Option<Shard> {
+    let index = front.checked_sub(queue.addr)? / (2 * Shard::of(queue, 0).block_bytes as u64);
+    Some(Shard::of(queue, index)).filter(|shard| index < queue.count && shard.front.0 == front)
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+/// Only a claim's own process judges its time limit, so no two clocks are compared. One that cannot do so is soon fenced.
+fn has_lapsed(space: &Space, slot: &Slot) -> bool {
+    slot.cluster != space.cluster_hash()
+        || space.0.first_lane.shared.is_fenced(slot.epoch)
+        || slot.due <= micros(space.0.patrols.now()) && space.0.lane_with(slot.epoch).is_some()
+}
+
+/// Puts back the entries of all claims that have lapsed, and returns whether the queue exists.
+async fn return_lapsed(sections: &Sections, queue: Handle) -> Result<bool> {
+    let list = async |section: &mut AsyncSection| slots::list(section, &queue).await;
+    let mut held = match sections.begin_in(Mode::ReadOnly).run(list).await {
+        Err(error) if error == was_destroyed(queue.addr()) => return Ok(false),
+        held => held?,
+    };
+    held.retain(|it| has_lapsed(&sections.space, &it.slot));
+    held.sort_by_key(|it| it.slot.shard);
+    let by_shard = held.chunk_by(|a, b| a.slot.shard == b.slot.shard);
+    let batches = by_shard.flat_map(|of_shard| of_shard.chunks(RETURNS_PER_SECTION));
+    let returns =
+        batches.map(|batch| sections.begin().run(async |section| return_all(section, &queue, batch).await));
+    let results: Vec<Result<()>> = stream::iter(returns).buffer_unordered(RETURNING_SECTIONS).collect().await;
+    results.into_iter().collect::<Result<()>>().map(|()| true)
+}
+
+async fn return_all(section: &mut AsyncSection, queue: &Handle, batch: &[slots::Held]) -> Result<()> {
+    let len = size_of::<Slot>() + queue.entry_bytes();
+    section.prefetch(&Vec::from_iter(batch.iter().map(|it| (it.addr, len)))).await?;
+    for held in batch {
+        let mut token = [0; 8];
+        section.read(held.addr, &mut token).await?;
+        // Its worker, or another process's search, may have been quicker.
+        if token == held.slot.token.to_le_bytes() {
+            release(section, queue, Ticket { slot: held.addr.0, token: held.slot.token }).await?;
+        }
+    }
+    Ok(())
+}
