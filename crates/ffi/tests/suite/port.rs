@@ -58,6 +58,24 @@ fn so_it_does_without_its_mutex() {
     });
 }
 
+#[test]
+fn so_it_does_with_the_guides_claims_in_place_of_its_lists() {
+    solve_amid_kills(|source| {
+        let guide = fs::read_to_string(in_repository("docs/guides/porting.md")).unwrap();
+        let patch = guide.split_once("```patch\n").unwrap().1.split_once("```").unwrap().0;
+        let edited = patch.split("@@\n").fold(source, |source, hunk| {
+            let [old, new] = ['+', '-'].map(|other| {
+                let lines = hunk.split_inclusive('\n').filter(|line| !line.starts_with(other));
+                String::from_iter(lines.map(|line| &line[1..]))
+            });
+            assert_eq!(source.matches(&old).count(), 1, "{old}");
+            source.replace(&old, &new)
+        });
+        assert!(!edited.contains("in_hand"));
+        edited
+    });
+}
+
 /// Each version audits its own plan. The miles depend on the threads' timing, but the customers' accounts do not.
 fn solve_amid_kills(edit: fn(String) -> String) {
     let mut cluster = Cluster::start(3, 3);
