@@ -39,6 +39,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [follower-reports](decisions/follower-reports.md): the cost of replication, and half a round trip less
 - [versions](decisions/versions.md): a time for each line, and old versions for readers
 - [serials](decisions/serials.md): telling a collection from whatever has its address later, old ones included
+- [claims](decisions/claims.md): jobs that come back when their worker dies
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
 - [timelines](decisions/timelines.md): a stamp is no identity, so the root names each past at random

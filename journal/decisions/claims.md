@@ -1,0 +1,33 @@
+# Claims: a dead worker's jobs come back
+
+**Problem.** The quick way to dispatch is to pop, search outside any section, and commit. A trial of 0.3.0 as a new user killed such a worker twice, and stranded 14 and 28 shipments. The ported solver survived only by a list of its own, which every thread changed.
+
+The [guide](../../docs/guides/claims.md) has the interface, and [the layout](../../crates/holdfast/collections.md#claims) the mechanism. Only the chosen options were built, so the verdicts on the others are reasoning, not measurements.
+
+## Where a claim is kept
+
+| option | verdict |
+|---|---|
+| Leave the entry in the queue, under a later priority | The claim would be found by a search, and `complete` would conflict with pushes. Priorities are the user's, and no clock. |
+| A list for each program | Its head is a busy line for 625 threads, and a queue's `destroy` would have to find every list. |
+| A `Map` from tokens to entries | Eight claims share a bucket, and a value of 1,024 bytes leaves no room for the owner. |
+| Slots of whole lines for each shard, found from the root's header | Chosen. `complete` touches one line. The header had six free bytes, so old queues need no migration. |
+
+A count of the slots in use would be a busy line, so there is none. Tables therefore cannot tell when they are empty, and stay until the queue is destroyed.
+
+## Who takes it back
+
+A search inside each `claim` would make all of a machine's workers repeat it after a fence, and would not serve those who sleep. So the sweeper's thread does it, once for each process, and its push wakes the sleepers.
+That leaves one gap: a program that starts after all others have died would find the queue empty before the first search, and might end. So a `claim` that finds nothing waits for a search that is due.
+
+A deadline in wall-clock time would let any process judge a time limit. But one machine whose clock is a minute ahead would then take back every claim at once, and no job would ever complete.
+So only the claim's own process judges it, by its monotonic clock. A process that cannot is fenced within 3 s anyway. The price is that an executor cannot claim for a caller, so such a call runs in its caller.
+
+## A late worker
+
+`complete` could have returned false, as `remove` does. A worker that ignored it would save its result a second time. So it fails the try, with an error of its own that a worker can tell from its mistakes.
+
+## Figures
+
+On three nodes, with four cores of a machine whose load was over 100: a process with 256 claims was killed, and then another was stopped. Their jobs were all back in the queue after 3.25 and 3.20 s, of which the fence takes 3.
+The suite `claims` prints these.
