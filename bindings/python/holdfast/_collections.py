@@ -320,7 +320,7 @@ class Queue(Collection, Generic[T], shows="Queue"):
 
     def complete(self, claim: Claim[T]) -> T:
         """Ends the claim for good, and gives its value again. If it has ended already, the try fails as `Lapsed`."""
-        return self._decode(self._raw.queue_complete(claim.ticket))
+        return cast(T, self._decode(self._raw.queue_complete(claim.ticket)))
 
     def release(self, claim: Claim[T]) -> None:
         """Ends the claim, and puts its entry back. It is refused as `complete` is."""
