@@ -14,7 +14,7 @@ Then a model that reviewed the list ran `shared.push_back(todo.front()); todo.po
 | **Undo all but what a dry run of the destructor frees** | Built. |
 
 **Design.** The destructor's twin runs on a second log, which is then undone. The blocks that it freed are spared, with the references that standard exceptions in them hold to their messages.
-So are blocks that only the exception points to, for `throw new Error`. If the destructor touches anything else, the section throws `Invalid`.
+So are blocks that only the exception points to, for `throw new Error`, unless they [have taken an outer variable's pointer](../runs/checks-0.4-cpp.md). If the destructor touches anything else, the section throws `Invalid`.
 An exception before the first change undoes nothing, as before: that half was always sound, and programs report through outer variables there.
 
 An inner section cannot be undone alone, so its exception must leave the outer one too. The refusal comes when a handler ends, and not when it begins, since libstdc++'s containers catch and throw again.

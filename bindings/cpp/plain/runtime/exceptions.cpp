@@ -90,11 +90,26 @@ void Block::rescue_exception() {
       if (action.is_free && !dry_log_->was_allocated(action.argument, 1)) own(action.argument);
     }
     end_dry_run();
-    // As after `throw new Error`, it may also point to blocks that its handler is to free.
-    rescued_ = log_.with_dependants(owned);
+    stands_alone &= rescue_blocks(exception, owned);
     for (const Bytes &bytes : changed) stands_alone &= rescued_.covers(bytes.start, bytes.len);
   });
   if (!stands_alone) refuse_exception(owns_older_memory);
+}
+
+// As after `throw new Error`, an exception may also point to blocks that its handler is to free. No destructor shows what those own,
+// so this returns false if they have taken a pointer from an outer variable.
+bool Block::rescue_blocks(void *exception, OwnVector<Bytes> owned) {
+  const bool is_pointer = header_of(exception).type->__is_pointer_p();
+  if (const Action *const target = is_pointer ? log_.allocation_of(*static_cast<void **>(exception)) : nullptr) {
+    owned.push_back({target->argument, target->block_len});
+  }
+  const OwnVector<Bytes> dependants = log_.dependants(owned, UndoLog::Shared::left_out);
+  if (log_.has_taken_pointer(dependants) || (is_pointer && log_.has_taken_pointer(owned))) return false;
+
+  for (const Bytes &block : owned) rescued_.add(block.start, block.len);
+  // An outer variable that shares a block with what is thrown by pointer is about to revert.
+  for (const Bytes &block : is_pointer ? log_.dependants(owned, UndoLog::Shared::included) : dependants) rescued_.add(block.start, block.len);
+  return true;
 }
 
 void Block::end_dry_run() {

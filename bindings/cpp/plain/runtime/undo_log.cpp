@@ -188,18 +188,41 @@ Ranges UndoLog::orphans() {
   return ranges_of(unreached);
 }
 
-Ranges UndoLog::with_dependants(const OwnVector<Bytes> &blocks) {
+OwnVector<Bytes> UndoLog::dependants(const OwnVector<Bytes> &blocks, Shared shared) {
   BlocksByEnd others = live_blocks();
   for (const Bytes &block : blocks) others.erase(address(block.start) + block.len);
-  BlocksByEnd dependants = take_reached(others, blocks);
-  if (!dependants.empty()) {
+  BlocksByEnd reached = take_reached(others, blocks);
+  if (!reached.empty() && shared == Shared::left_out) {
     // Older memory may lead to a dependant by way of any other block.
-    others.insert(dependants.begin(), dependants.end());
-    for (const auto &[end, block] : take_reached(others, written_older_memory())) dependants.erase(end);
+    others.insert(reached.begin(), reached.end());
+    for (const auto &[end, block] : take_reached(others, written_older_memory())) reached.erase(end);
   }
-  Ranges all = ranges_of(dependants);
-  for (const Bytes &block : blocks) all.add(block.start, block.len);
-  return all;
+  OwnVector<Bytes> found;
+  for (const auto &[end, block] : reached) found.push_back(block);
+  return found;
+}
+
+bool UndoLog::has_taken_pointer(const OwnVector<Bytes> &blocks) {
+  if (blocks.empty()) return false;
+  OwnMap<hf_addr, bool> taken;
+  written_.each_changed_word([&](const void *at, hf_addr first) {
+    if (!was_allocated(at, 1)) taken[first] = true;
+  });
+  // Nothing owns what the try has freed, so such an address is a stale one.
+  for (const Action &action : actions_) {
+    if (action.is_free) taken.erase(address(action.argument));
+  }
+  const auto can_be_owned = [](hf_addr word) {
+    return holdfast::detail::is_address_in_process(word) && constants_around(reinterpret_cast<const void *>(word), 1).len == 0;
+  };
+  for (const Bytes &block : blocks) {
+    for (std::size_t offset = 0; offset + sizeof(hf_addr) <= block.len; offset += sizeof(hf_addr)) {
+      hf_addr word;
+      std::memcpy(&word, static_cast<const char *>(block.start) + offset, sizeof word);
+      if (taken.erase(word) && can_be_owned(word)) return true;
+    }
+  }
+  return false;
 }
 
 OwnVector<Bytes> UndoLog::changed_variables() {

@@ -73,8 +73,11 @@ class UndoLog {
   const Action *allocation_of(const void *at);
   // The blocks that the try has allocated and will keep, though nothing in the process's own memory leads to them.
   Ranges orphans();
-  // Those of them to which these blocks lead, if nothing else does. The result has these too.
-  Ranges with_dependants(const OwnVector<Bytes> &blocks);
+  // The try's other live blocks to which these lead. Older memory may lead to some of them too.
+  enum class Shared { left_out, included };
+  OwnVector<Bytes> dependants(const OwnVector<Bytes> &blocks, Shared shared);
+  // Whether one of these has a pointer that an undoing would give back to older memory, as after a move from an outer variable.
+  bool has_taken_pointer(const OwnVector<Bytes> &blocks);
   // Whether it is in a block that the try both allocated and freed.
   bool was_freed(const void *at);
   bool was_written(const void *at, std::size_t len) const { return written_.overlaps(at, len); }

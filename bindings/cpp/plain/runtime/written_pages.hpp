@@ -53,6 +53,19 @@ class WrittenPages {
     return holds;
   }
 
+  // Visits the address and the first value of each aligned word that now has another.
+  template <class Visit>
+  void each_changed_word(Visit visit) const {
+    for (const Page &page : pages_) {
+      for (std::size_t offset = 0; offset < HF_PAGE_SIZE; offset += sizeof(hf_addr)) {
+        if (page.saved.first(false, offset, offset + sizeof(hf_addr)) < offset + sizeof(hf_addr)) continue;
+        hf_addr first;
+        std::memcpy(&first, page.first + offset, sizeof first);
+        if (std::memcmp(&first, page.start + offset, sizeof first) != 0) visit(page.start + offset, first);
+      }
+    }
+  }
+
   // Whether `test` holds for the address of any byte that others have changed after the try.
   template <class Test>
   bool any_overwritten(Test test) {

@@ -115,7 +115,7 @@ static void transfers_through_failovers() {
   for (auto &book : books) {
     tellers.emplace_back([&, dice = std::minstd_rand(tellers.size() + 1)]() mutable {
       // A declined transfer is skipped. An overdraft undoes the one before it too, in the books as well.
-      for (; !is_closing; ++sections) try {
+      while (!is_closing) try {
         plain::atomically([&, seed = dice() / 2] {
           std::minstd_rand lots(seed);
           for (int turn = 0; turn < 2; ++turn) try {
@@ -128,6 +128,7 @@ static void transfers_through_failovers() {
           } catch (const std::underflow_error &) {
           }
         });
+        ++sections;
       } catch (const std::range_error &) {
       }
     });

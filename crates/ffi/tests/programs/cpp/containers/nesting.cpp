@@ -116,6 +116,7 @@ struct Book {
   holdfast::string note;
   holdfast::map<holdfast::string, int> tolls;
 
+  bool is_empty() const { return orders.empty() && routes.empty() && last.empty() && stops.empty() && zones.empty() && note.empty() && tolls.empty(); }
   void set_last(std::vector<int> numbers) { last = std::move(numbers); }
   void set_note(std::string text) { note = std::move(text); }
   void add(Order order) { orders.push_back(std::move(order)); }
@@ -135,7 +136,7 @@ static void no_exception_leaves_moved_elements_in_neither_place() {
   };
   const auto undoes = [&](auto move) {
     Locals older;
-    check_undone([&] { move(older); }, [&] { return older.are_whole(); });
+    check_undone([&] { move(older); }, [&] { return older.are_whole() && book.copy().is_empty(); });
   };
   undoes([&](Locals &from) { book->last = std::move(from.numbers); });
   undoes([&](Locals &from) { book->tolls.insert({std::move(from.name), 1}); });
@@ -246,7 +247,8 @@ static void an_inner_exception_is_no_reason_to_refuse_what_is_over() {
   check_nodes<holdfast::unordered_map<int, int>>();
   const auto jobs = atomically([] { return holdfast::Queue<long>::create(); });
   const auto prices = atomically([] { return holdfast::Map<long, long>::create(); });
-  atomically([&] { declined([&] { CHECK(!jobs.pop() && !jobs.remove(1, 1) && !prices.remove(1)); }); });
+  atomically([&] { prices.insert(2, 2), declined([&] { CHECK(!jobs.pop() && !jobs.remove(1, 1) && !prices.remove(1)); }); });
+  CHECK(atomically([&] { return prices.get(2); }) == 2);
   CHECK(is_refused(not_alone, [&] { jobs.push(1, 1), declined([&] { jobs.pop(); }); }));
   CHECK(is_refused(not_alone, [&] { prices.insert(1, 1), declined([&] { prices.remove(1); }); }));
 }

@@ -60,6 +60,36 @@ static void its_failures_undo_the_whole_section() {
   CHECK(local == 0 && roads.copy().assigned == 0 && roads.copy().weight == 0);
 }
 
+// No change to what it has read could end the wait.
+static void a_section_cannot_wait_for_what_it_has_read() {
+  const Shared<Roads> roads;
+  const auto wait = [&] { if (roads->weight == 0) plain::restart_on_change(); };
+  alarm(120);
+  CHECK(is_refused("restart_on_change", [&] { if (roads->assigned + snapshot_read([&] { return roads->weight; }) == 0) plain::restart_on_change(); }));
+  CHECK(is_refused("restart_on_change", [&] { if (roads->assigned == 0) snapshot_read(wait); }));
+  tries = 0;
+  CHECK(atomically([&] {
+    if (roads->weight == 0) feed(&roads->weight, 5), plain::restart_on_change();
+    return snapshot_read([&] { return roads->weight; });
+  }) == 5);
+  alarm(0);
+}
+
+// The variable looks local, but its elements are the outer section's, in the space.
+static void it_does_not_misread_a_container_that_was_moved_out() {
+  const Shared<holdfast::vector<long>> stops;
+  atomically([&] { *stops = {1, 2, 3}; });
+  CHECK(is_refused("moved out of the space", [&] {
+    auto taken = std::move(*stops);
+    taken.push_back(4);
+    CHECK(snapshot_read([&] { return taken[3]; }) == 4);
+  }));
+  restarted([&] {
+    CHECK(holdfast::vector<long>(std::move(*stops)).size() == 3);
+    CHECK(snapshot_read([&] { return stops->size(); }) == 3);
+  });
+}
+
 // A snapshot read sees the last commit, and the rest of the section its own writes.
 static void random_sections_agree_with_a_model() {
   using Words = std::array<long, 24>;
@@ -100,4 +130,5 @@ static void random_sections_agree_with_a_model() {
 }
 
 MAIN(CASE(what_it_reads_restarts_nothing), CASE(it_reads_the_state_that_it_asks_for), CASE(its_failures_undo_the_whole_section),
+     CASE(a_section_cannot_wait_for_what_it_has_read), CASE(it_does_not_misread_a_container_that_was_moved_out),
      CASE(random_sections_agree_with_a_model))

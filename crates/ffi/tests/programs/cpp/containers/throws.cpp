@@ -55,6 +55,12 @@ static void throw_each_kind(holdfast::vector<long> &loads) {
   undo_by<std::string>(loads, [] { throw std::string(5000, 's'); }, [](auto &text) { return text == std::string(5000, 's'); });
   undo_by<Report>(loads, throw_from_pure_code, [](auto &report) { return report.who == name_of(3); });
   undo_by<Report *>(loads, [&] { throw new Report(older); }, [&](Report *report) { return says_it(*std::unique_ptr<Report>(report)); });
+  const auto outgrow_the_log = [] {
+    std::vector<std::string> lines;
+    for (int nth = 0; nth < 12; ++nth) lines.push_back(std::string(MIB, 'l').substr(MIB - 40));
+    throw lines;
+  };
+  undo_by<std::vector<std::string>>(loads, outgrow_the_log, [](auto &lines) { return lines == std::vector(12, std::string(40, 'l')); });
   const auto add_context = [&] {
     try {
       throw Report(older);
@@ -135,6 +141,33 @@ static void one_that_owns_what_is_undone_becomes_invalid() {
   CHECK(text.empty() && live_tokens == 1);
 }
 
+// No destructor shows what such an exception owns.
+static void one_that_is_thrown_by_pointer_is_whole_or_invalid() {
+  const Shared<holdfast::vector<long>> loads;
+  const auto refused = [&](auto end) {
+    undo_by<holdfast::Invalid>(*loads, end, [](auto &error) { return std::strstr(error.what(), "older than the section"); });
+  };
+  std::string text = name_of(4);
+  auto owner = std::make_unique<long>(6);
+  refused([&] { throw new Report(std::move(text)); });
+  refused([&] { throw owner.release(); });
+  refused([&] { throw new std::unique_ptr<long>(std::move(owner)); });
+  CHECK(text == name_of(4) && *owner == 6);
+
+  const auto says_it = [&](Report *report) { return std::unique_ptr<Report>(report)->who == name_of(4); };
+  Report *last = nullptr;
+  std::vector<Report *> seen;
+  undo_by<Report *>(*loads, [&] { throw last = new Report(text); }, says_it);
+  undo_by<Report *>(*loads, [&] { seen.push_back(new Report(text)); Report *const report = seen[0]; seen.clear(); throw report; }, says_it);
+  // Older memory that it only points to, and a literal or a number that an outer variable has lost, are no reason to refuse.
+  const char *stage = "loading";
+  long count = 7;
+  using Where = std::tuple<long *, const char *, long>;
+  undo_by<Where *>(*loads, [&] { throw new Where(owner.get(), std::exchange(stage, "done"), count++); },
+                   [&](Where *where) { return *std::unique_ptr<Where>(where) == Where(owner.get(), stage, 7); });
+  CHECK(!last && seen.empty());
+}
+
 template <class To, class From, class Store>
 static void check_source_is_whole(const From &whole, Store store) {
   const Shared<To> shared;
@@ -181,4 +214,5 @@ static void a_call_is_undone_in_the_same_way() {
 }
 
 MAIN(CASE(an_exception_arrives_intact_and_leaks_nothing), CASE(one_that_owns_what_is_undone_becomes_invalid),
-     CASE(what_was_moved_in_is_back_whatever_way_it_went), CASE(what_it_printed_appears_once), CASE(a_call_is_undone_in_the_same_way))
+     CASE(one_that_is_thrown_by_pointer_is_whole_or_invalid), CASE(what_was_moved_in_is_back_whatever_way_it_went), CASE(what_it_printed_appears_once),
+     CASE(a_call_is_undone_in_the_same_way))
