@@ -41,3 +41,6 @@ Refusing those would stop `throw Failed{job}`, and would take stale padding for 
 | `block-in-run`, `run-in-body-cpp`, `py-misreads-numbers`, `py-update-drops-bits`, `record-spoils-union` | As strict, by reading: only `load` and `store` replace `*` and `->`. |
 | `call-many-blocks` | As strict. Its call was seen to reach the executor, and to go back to its caller. |
 | `exit-under-call` | As strict, by reading: a shared procedure still runs the other program's calls. |
+
+`an_exception_arrives_intact_and_leaks_nothing` failed once here. It measured the C library's cache of free blocks too, which fills at random: a stretch grew by up to 7 KiB, also without the new case, and most grew by nothing with the cache off.
+It now fills that cache before each reading, with the same limit. Most stretches then grew by 0 bytes in each of eight runs, and a planted leak of one byte a round failed three runs of three.

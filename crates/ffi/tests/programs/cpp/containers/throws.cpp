@@ -78,12 +78,22 @@ static void throw_each_kind(holdfast::vector<long> &loads) {
   undo_by<Streamed>(loads, stream, [&](auto &error) { return error.text.str() == older + '7'; });
 }
 
+// The C library counts a thread's cache of free blocks as in use, so one that is still filling would look like a leak.
+static void fill_malloc_cache() {
+  for (std::size_t len = 24; len <= 1032; len += 16) {
+    void *volatile blocks[32];
+    for (auto &block : blocks) block = malloc(len);
+    for (auto &block : blocks) free(block);
+  }
+}
+
 static void an_exception_arrives_intact_and_leaks_nothing() {
   const Shared<holdfast::vector<long>> loads;
   // Unlike the classic one, this counts its references.
   std::locale::global(std::locale(std::locale(), new std::numpunct<char>));
   const auto heap_after = [&](int rounds) {
     for (; rounds > 0; --rounds) throw_each_kind(*loads);
+    fill_malloc_cache();
     return static_cast<long>(mallinfo2().uordblks);
   };
   // The library's own memory comes and goes, but a leak would show in every stretch.
@@ -159,13 +169,16 @@ static void one_that_is_thrown_by_pointer_is_whole_or_invalid() {
   std::vector<Report *> seen;
   undo_by<Report *>(*loads, [&] { throw last = new Report(text); }, says_it);
   undo_by<Report *>(*loads, [&] { seen.push_back(new Report(text)); Report *const report = seen[0]; seen.clear(); throw report; }, says_it);
+  std::shared_ptr<std::string> also;
+  undo_by<std::shared_ptr<std::string> *>(*loads, [&] { throw new std::shared_ptr(also = std::make_shared<std::string>(text)); },
+                                          [&](auto *shared) { return **std::unique_ptr<std::shared_ptr<std::string>>(shared) == text; });
   // Older memory that it only points to, and a literal or a number that an outer variable has lost, are no reason to refuse.
   const char *stage = "loading";
   long count = 7;
   using Where = std::tuple<long *, const char *, long>;
   undo_by<Where *>(*loads, [&] { throw new Where(owner.get(), std::exchange(stage, "done"), count++); },
                    [&](Where *where) { return *std::unique_ptr<Where>(where) == Where(owner.get(), stage, 7); });
-  CHECK(!last && seen.empty());
+  CHECK(!last && seen.empty() && !also);
 }
 
 template <class To, class From, class Store>
