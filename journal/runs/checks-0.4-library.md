@@ -4,8 +4,9 @@ A model that wrote none of it tried to break serials, roots with no layout, `pop
 
 ## What ran
 - A C program kept 24 arrays, maps and queues against their counts, destroyed them, and tried their stale handles. It ran on the real 0.3.0, then in both releases at once while the nodes were killed and upgraded in turn.
-  It stayed attached through `upgrade --finish`, with loads, paused nodes, and killed and paused programs. Backups of each stage went into clusters of both releases.
+  It stayed attached through `upgrade --finish`, with loads, paused nodes, and killed and paused programs. Backups of each stage went into clusters of both releases, and a salvage into a new one.
 - In Python, five consumers used `pop_many` on 1 and 64 shards while nodes were paused. Each of 3,000 entries came once, and no wake-up was missed.
+- In C++, plain sections and calls took 2,000 pointers by `pop_many`, beside sections that popped and threw. Each came once.
 - A timer's handler ran sections at a busy counter, and raised. All 22 exceptions came out, and the count was right.
 - The 21st of 30 arrays was destroyed and replaced. Every kind of Python section refused it.
 
