@@ -453,8 +453,8 @@ impl Attachment {
         }
         if self.first_lane.lacks_witness.load(Relaxed) {
             return Error::Unavailable(
-                "one node has answered, and no second has confirmed that its key still counts. If the cluster has shrunk to \
-                 that node, use a cluster file that was written since"
+                "one node has answered, and no second has confirmed that its key still counts. Bring a node of another \
+                 machine in reach. If the cluster has shrunk to one machine, use a cluster file that was written since"
                     .into(),
             );
         }

@@ -95,26 +95,33 @@ impl Witnesses {
             return None;
         }
         let testimony = endpoint.keyring.testimony.as_ref()?;
-        // Each accusation counts by itself. Merged, a removed node's claim to later news would clear it.
-        let is_accused = |it: &Testimony| {
-            testimony.values().any(|other| other.withdrawn.bar(&it.key, it.granted_at).is_some())
+        let are_apart = |one: NodeId, other: NodeId| {
+            one != other
+                && (testimony[&one].key.id != testimony[&other].key.id || self.count_apart(one, other, view))
         };
-        let heard = self.answered.iter().filter_map(|&node| Some((node, testimony.get(&node)?)));
-        let witnesses = Vec::from_iter(heard.filter(|(_, it)| !is_accused(it)));
-        let is_seconded = |&&(node, first): &&(NodeId, &Testimony)| {
-            let is_another = |&(other, second): &(NodeId, &Testimony)| {
-                other != node && (second.key.id != first.key.id || self.count_apart(node, other))
-            };
+        let accusers = |node: NodeId| {
+            let Testimony { key, granted_at, .. } = &testimony[&node];
+            testimony.iter().filter(|(_, it)| it.withdrawn.bar(key, *granted_at).is_some()).map(|(&it, _)| it)
+        };
+        // Each accusation counts by itself. Merged, a removed node's claim to later news would clear it. But one that still runs
+        // has old news, so its word is void if a third node accuses it in turn.
+        let is_accused = |node: NodeId| {
+            accusers(node).any(|accuser| !accusers(accuser).any(|third| are_apart(third, node)))
+        };
+        let heard = self.answered.iter().copied().filter(|node| testimony.contains_key(node));
+        let witnesses = Vec::from_iter(heard.filter(|&node| !is_accused(node)));
+        let is_seconded = |&&node: &&NodeId| {
             // The holder of the operator's file could play the second too.
-            self.is_one_node_enough || !first.key.is_granted() || witnesses.iter().any(is_another)
+            self.is_one_node_enough
+                || !testimony[&node].key.is_granted()
+                || witnesses.iter().any(|&other| are_apart(node, other))
         };
-        let Some(epoch) = witnesses.iter().filter(is_seconded).find_map(|(node, _)| self.offers.get(node))
-        else {
+        let Some(epoch) = witnesses.iter().filter(is_seconded).find_map(|node| self.offers.get(node)) else {
             self.ask_next(endpoint, view);
             return None;
         };
         let mut withdrawn = Withdrawals::default();
-        for it in testimony.values().filter(|it| !is_accused(it)) {
+        for (_, it) in testimony.iter().filter(|&(&node, _)| !is_accused(node)) {
             withdrawn.revocations.merge(&it.withdrawn.revocations);
             withdrawn.raise(&it.withdrawn.cutoffs);
         }
@@ -123,9 +130,12 @@ impl Witnesses {
         Some(*epoch)
     }
 
-    /// Whether two nodes are two witnesses although they have one key, as a machine's nodes do.
-    fn count_apart(&self, one: NodeId, other: NodeId) -> bool {
-        let machine = |node: NodeId| self.nodes.get(node as usize).map(NodeInfo::machine);
+    /// Whether two nodes are two witnesses although they have one key, as a machine's nodes do. Only the view tells where a node is
+    /// that was added since the file was written.
+    fn count_apart(&self, one: NodeId, other: NodeId, view: &View) -> bool {
+        let machine = |node: NodeId| {
+            self.nodes.get(node as usize).or(view.nodes.get(node as usize)).map(NodeInfo::machine)
+        };
         self.is_one_machine_enough
             || machine(one).zip(machine(other)).is_some_and(|(one, other)| one != other)
     }
