@@ -180,7 +180,7 @@ fn force_some(
             None => true,
             Some(first) => has_root(survey) || first.group == GroupId::Root && wait_for_root.is_zero(),
         };
-        let mut repairs = Repairs::default();
+        let mut repairs = Repairs::new(&layout.timing.timers());
         loop {
             let groups = Vec::from_iter(still_stuck(&survey).iter().map(|it| it.group));
             let have_ended = repairs.have_ended(surveyor, &survey, &groups)?;

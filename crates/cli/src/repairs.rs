@@ -9,14 +9,18 @@ use anyhow::{bail, ensure};
 use holdfast_admin::{Survey, Surveyor};
 use holdfast_wire::levels::Level;
 use holdfast_wire::status::{ReplicaStatus, Search};
+use holdfast_wire::timers::Timers;
 use holdfast_wire::{GroupId, NodeId};
 
 /// How long a replica may be lent nothing, and how long in all it may miss a lender's answers.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The waits of all the damaged replicas.
-#[derive(Default)]
-pub struct Repairs(BTreeMap<(NodeId, GroupId), Wait>);
+pub struct Repairs {
+    waits: BTreeMap<(NodeId, GroupId), Wait>,
+    /// A replica counts a lender as heard until it has been silent for this long.
+    probation: Duration,
+}
 
 struct Wait {
     looked_at: Instant,
@@ -24,9 +28,14 @@ struct Wait {
     received_at: Instant,
     /// A link that is cut again and again restarts a fetch for ever, so its cuts add up.
     unheard_for: Duration,
+    heard_all: bool,
 }
 
 impl Repairs {
+    pub fn new(timers: &Timers) -> Repairs {
+        Repairs { waits: BTreeMap::new(), probation: timers.probation }
+    }
+
     /// Whether no damaged replica of these groups can get any more from the nodes in the `survey`.
     pub fn have_ended(
         &mut self,
@@ -55,12 +64,12 @@ impl Repairs {
                 continue;
             };
             let unheard = Vec::from_iter(lenders.iter().copied().filter(|it| !search.heard.contains(it)));
-            if self.0.is_empty() {
+            if self.waits.is_empty() {
                 holdfast_cli::say!("Waiting while the damaged replicas borrow from the others.");
             }
-            let wait = self.0.entry((node, group)).or_insert_with(Wait::new);
+            let wait = self.waits.entry((node, group)).or_insert_with(Wait::new);
             let has_ended = search.is_exhausted && unheard.is_empty();
-            if !wait.may_go_on(&search, has_ended, unheard.is_empty()) {
+            if !wait.may_go_on(&search, has_ended, unheard.is_empty(), self.probation) {
                 let silent = if unheard.is_empty() { lenders } else { unheard };
                 bail!(
                     "node {node} cannot borrow what {group} lacks, since nodes {silent:?} have not answered whether they have it. \
@@ -76,14 +85,16 @@ impl Repairs {
 impl Wait {
     fn new() -> Wait {
         let now = Instant::now();
-        Wait { looked_at: now, received: 0, received_at: now, unheard_for: Duration::ZERO }
+        Wait { looked_at: now, received: 0, received_at: now, unheard_for: Duration::ZERO, heard_all: false }
     }
 
-    fn may_go_on(&mut self, search: &Search, has_ended: bool, hears_all: bool) -> bool {
+    fn may_go_on(&mut self, search: &Search, has_ended: bool, hears_all: bool, probation: Duration) -> bool {
         let now = Instant::now();
         if !hears_all {
-            self.unheard_for += now - self.looked_at;
+            let at_least = if self.heard_all { probation } else { Duration::ZERO };
+            self.unheard_for += at_least.max(now - self.looked_at);
         }
+        self.heard_all = hears_all;
         if has_ended || search.received != self.received {
             self.received = search.received;
             self.received_at = now;
@@ -109,4 +120,21 @@ pub fn are_unchanged(before: &Survey, after: &Survey, groups: &[GroupId]) -> boo
     };
     let answering = |survey: &Survey| Vec::from_iter(survey.statuses().map(|it| it.node));
     damage(before) == damage(after) && answering(before) == answering(after)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_cuts_add_up_although_the_fetch_begins_anew_after_each() {
+        let (mut wait, mut search) = (Wait::new(), Search::default());
+        let outlasts_a_cut = |_: &u32| {
+            search.received += 1;
+            [true, false]
+                .into_iter()
+                .all(|hears_all| wait.may_go_on(&search, false, hears_all, PATIENCE / 15))
+        };
+        assert!((1..15).contains(&(0..100).take_while(outlasts_a_cut).count()));
+    }
 }

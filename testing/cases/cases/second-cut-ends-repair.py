@@ -19,4 +19,5 @@ def main(turn: int) -> None:
         threading.Timer(at, partition, [[0], [1, 2]]).start()
         threading.Timer(at + 3, partition).start()
     done = cluster.command("force --accept-loss", 120)
+    promise(done.returncode != 124, "force neither ended nor refused in 120 s")
     promise(done.returncode or "pages are damaged" not in done.stdout, "force gave up pages that an answering disk has")
