@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 use holdfast_wire::identity::{History, Kinship};
+use holdfast_wire::keys::Bar;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{GroupId, Layout, Message, NodeId, Peer, View};
 
@@ -162,6 +163,7 @@ impl Surveyor {
         let mut ask_at = Instant::now();
         // A node that joins a later history closes its links. So one whose link closes is asked once more.
         let (mut linked, mut asked_again) = (BTreeSet::new(), BTreeSet::new());
+        let mut dialled_again = BTreeSet::new();
         let many_nodes = self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         let mut deadline = ask_at + TIMEOUT + self.patience + TIMEOUT_PER_NODE * many_nodes;
         loop {
@@ -227,6 +229,11 @@ impl Surveyor {
                         (node, Answer::Silent)
                     }
                     Event::LinkDown(Peer::Node(node)) => (node, Answer::NotRunning),
+                    // A removed node that still runs may have said so, with old news. The others have spoken by the next dial.
+                    Event::Denied(node, Refusal::ItsKey(Bar::Removed(_))) if dialled_again.insert(node) => {
+                        deadline = deadline.max(Instant::now() + TIMEOUT);
+                        return;
+                    }
                     Event::Denied(node, why) => (node, Answer::Denied(why)),
                     _ => return,
                 };
