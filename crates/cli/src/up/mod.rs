@@ -202,8 +202,8 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
         if let Err(SurveyError::Unhealthy(_, status)) = &health {
             ensure!(
                 !status.emptied || status.nodes.iter().any(|node| node.state == NodeState::Down),
-                "the nodes' directories are empty, and a cluster file founds only one cluster. Put them back, or delete the \
-                 whole folder to start afresh"
+                "the nodes' directories are empty, and a cluster file founds only one cluster, on the day that it is made. Put \
+                 them back, or delete the whole folder to start afresh"
             );
         }
         if health.is_ok() || Instant::now() >= deadline {
