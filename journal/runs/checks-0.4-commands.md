@@ -30,6 +30,7 @@ A model that wrote none of [those changes](../decisions/commands-act-on-facts.md
 - The tests of `resize`, and the audit's `members` and `salvage-of-three`.
 
 `cut-ends-repair` once failed because its paused node did not return. A paused node dies of `SIGHUP` when the shell that started its case in the background ends, which a second case confirmed.
+`withdrawal-before-upgrade` once upgraded a node 0.2 s after 0.3.0 had founded the cluster, which was still at level 1 and rightly refused it. That case and `finish-fences-reader` now wait for level 2.
 
 Not tried: Slurm's GPUs, beyond a reading, and floods of readers.
 

@@ -7,6 +7,7 @@ from lab import *
 def main(turn):
     use(previous_release())
     cluster = Cluster(3, homes=3).found()
+    need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
     grant(cluster)
     use(PROJECT)
     viewer = Viewer(cluster)

@@ -14,6 +14,7 @@ def start(cluster: Cluster, node: int) -> None:
 def main(turn: int) -> None:
     use(previous_release())
     cluster = Cluster(5, homes=1).found()
+    need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
     for release in [PROJECT, previous_release()] * turn:
         use(release)
         for node in range(5):
