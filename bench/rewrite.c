@@ -19,7 +19,11 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PAGES = 1 << 18, RECORDS_PER_PAGE = 16, MAX_HOMES = 1024, HOT_ONE_IN = 20 };
+#ifndef PAGES
+#define PAGES (1 << 18)
+#endif
+
+enum { RECORDS_PER_PAGE = 16, MAX_HOMES = 1024, HOT_ONE_IN = 20 };
 enum { BATCH_PAGES = 64, BATCH_RECORDS = BATCH_PAGES * RECORDS_PER_PAGE };
 enum { BIN_US = 10, BINS = 100000 };
 #ifndef WARMUP_S

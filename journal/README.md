@@ -76,6 +76,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [cost-of-six-rules](runs/cost-of-six-rules.md): what closing the list of lost data cost the main job
 - [build](decisions/build.md): thin LTO, and the test tools out of the server
 - [ci](decisions/ci.md): build once, then run everything side by side, each test in namespaces of its own
+- [profiled-builds](decisions/profiled-builds.md): profile-guided optimization, and a training run that made the nodes slower
 - [solver-input](decisions/solver-input.md): values that are understood whole, or refused
 - [repair](decisions/repair.md): mending damaged disks by page and by entry, scrubbing, and comparing replicas
 - [halting](decisions/halting.md): replicas that differ halt their group, a leaver waits for three to agree, and a repair fills only holes
