@@ -1,6 +1,6 @@
 ---
-status: open
-kind: wrong
+status: limit
+kind: earlier-data
 summary: The handle of a destroyed collection from before level 3 reads and overwrites the block that took all its memory, if that was allocated before `holdfast upgrade --finish`, or by a try or a load that had not yet heard of it. It lasts until that block is freed, also across a restore. Collections that are created at level 3 never have this.
 workaround: Drop each copy of a handle when you destroy its collection. Finish the upgrade soon.
 tests: [`a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it`](../../testing/stored/tests/samples.rs)
