@@ -14,7 +14,7 @@
 //! decided. A line that arrives stays invisible until the executor's time has reached its last change. A call does not run until that
 //! time has passed its start (`starts`).
 //!
-//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `joining`, `batches` and `mixing` say which
+//! The parts: `queue` orders the calls, `slow_procedures` says which go back to their callers, `workspace` is what a run sees and can be undone, `joining`, `batches` and `mixing` say which
 //! runs go together, `batch` packs them for the coordinator, `committing` follows them to their end, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
 
 mod batch;
@@ -29,6 +29,7 @@ mod mixing;
 mod packing;
 mod queue;
 mod sessions;
+mod slow_procedures;
 mod starts;
 mod store;
 mod supply;
@@ -55,6 +56,7 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
+use self::slow_procedures::SlowProcedures;
 use self::starts::Starts;
 use self::store::{BatchNo, LineNo, MAX_STORE_BYTES, State, Store, Ticket, as_lines, line_at, numbers};
 use self::supply::{Parts, Supply};
@@ -135,6 +137,7 @@ struct Executor {
     workspace: Box<Workspace>,
     supply: Supply,
     queue: Queue,
+    slow_procedures: SlowProcedures,
     starts: Starts,
     batches: Batches,
     /// The sealed ones that are not yet with the coordinator.
@@ -171,6 +174,7 @@ impl Executor {
             workspace: Box::new(Workspace::new(map, Store::new(homes, &config), homes, cache.border())),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
+            slow_procedures: SlowProcedures::default(),
             starts: Starts::default(),
             batches: Batches::new(homes),
             unsent: Vec::new(),
@@ -346,10 +350,16 @@ impl Executor {
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
         self.wake_for_changed_lines();
+        let mut began = clock();
         for _ in 0..MAX_RUNS_PER_ROUND {
-            let is_over = !self.may_run() || clock() > self.now + MAX_ROUND;
+            let is_over = !self.may_run() || began > self.now + MAX_ROUND;
             let Some(ticket) = (!is_over).then(|| self.next_call()).flatten() else { break };
-            self.run(ticket, procedures);
+            let ended = if self.holds_back(ticket) { None } else { self.run(ticket, procedures) };
+            let now = clock();
+            if let Some(procedure) = ended {
+                self.slow_procedures.note_run(procedure, now.saturating_sub(began));
+            }
+            began = now;
         }
         self.seal();
         let mut parts = Parts { workspace: &mut self.workspace, sessions: &mut self.sessions };
@@ -382,10 +392,6 @@ impl Executor {
             if map.epoch == self.epoch && map.cache.timeline == self.cache.timeline {
                 self.workspace.map = Some(map);
             }
-            self.queue
-                .take_overdue(self.shared.timers.outage)
-                .into_iter()
-                .for_each(|ticket| self.decline(ticket));
             self.queue.wake(Awaited::Moment);
             self.supply.retry(self.now);
             while let Some(home) = self.sessions.find_stuck(self.now) {
@@ -411,19 +417,35 @@ impl Executor {
         self.sessions.is_past_leap() && !self.batches.is_full()
     }
 
-    fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) {
+    /// Parks or declines a call that is not to run now. Returns whether it has.
+    fn holds_back(&mut self, ticket: Ticket) -> bool {
         if self.passes_over_unrun(ticket) {
-            return;
+            return true;
         }
-        let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
+        let Call { id, procedure, about, .. } =
+            self.queue.get_mut(ticket).expect("the queue has just named it").call;
+        let rivals = || self.queue.demand_about(about);
         // Another executor may have committed the call by now. Its witness cancels it here before it vouches for that time.
-        let witness = queued.call.id.id.witness;
-        if !self.sessions.has_vouched(witness) {
-            return self.queue.park(ticket, Awaited::Home(witness));
+        if !self.sessions.has_vouched(id.id.witness) {
+            self.queue.park(ticket, Awaited::Home(id.id.witness));
+        } else if let Some(&batch) = self.calls_in_doubt.get(&id) {
+            self.queue.park(ticket, Awaited::Batch(batch));
+        } else if self.slow_procedures.sheds(
+            procedure,
+            self.queue.runnable(),
+            self.shared.timers.outage,
+            rivals,
+        ) {
+            self.decline(ticket);
+        } else {
+            return false;
         }
-        if let Some(&batch) = self.calls_in_doubt.get(&queued.call.id) {
-            return self.queue.park(ticket, Awaited::Batch(batch));
-        }
+        true
+    }
+
+    /// Returns the call's procedure, if the run has come to its end.
+    fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) -> Option<ProcedureId> {
+        let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
         procedures.note_vantage(Vantage { time: self.sessions.time(), showings: &self.showings });
         self.showings.clear();
         self.workspace.begin_run();
@@ -431,12 +453,16 @@ impl Executor {
         let (succeeded, result) = match (self.workspace.stopped(), ran) {
             (None, Ran::Succeeded(output)) => (true, output),
             (None | Some(Stop::Failed(_)), Ran::Failed(failure)) => (false, failure),
-            (stop, _) => return self.set_aside(ticket, stop),
+            (stop, _) => {
+                self.set_aside(ticket, stop);
+                return None;
+            }
         };
-        let id = queued.call.id;
-        self.workspace.homes.insert(witness);
+        let Call { id, procedure, .. } = queued.call;
+        self.workspace.homes.insert(id.id.witness);
         self.join(ticket, Return { call: id, succeeded, result: Kept::new(result) });
         self.follow_hints();
+        Some(procedure)
     }
 
     /// The call will need the run's lines again.
@@ -451,21 +477,16 @@ impl Executor {
     fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
         self.undo_run(ticket);
         let queued = self.queue.get_mut(ticket).expect("it has just run");
-        // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
-        queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
         // The heap's stock comes a patch at a time, so a call that needs many would wait here for seconds.
         let has_waited_for_room = stop == Some(Stop::Later)
             && self.workspace.accesses_of_run() > 0
             && self.now > *queued.first_postponed_at.get_or_insert(self.now) + self.shared.timers.stall;
-        queued.note_stop(stop, self.now);
-        queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
+        let outage = self.shared.timers.outage;
+        queued.note_stop(stop, self.workspace.accesses_of_run(), self.now, outage);
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        let outage = self.shared.timers.outage;
-        let is_too_slow = has_waited_for_room
-            || queued.keeps_lines_for() > outage
-            || queued.has_gathered_for(outage, self.now);
-        match stop.filter(|_| queued.stops <= MAX_STOPS && !is_too_slow) {
+        let is_too_wide = has_waited_for_room || queued.has_gathered_for(outage, self.now);
+        match stop.filter(|_| queued.stops <= MAX_STOPS && !is_too_wide) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
             Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),

@@ -9,7 +9,7 @@ use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use holdfast_wire::space::LINE_BYTES;
 use holdfast_wire::time::{Now, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::joining::PassedOver;
@@ -23,11 +23,7 @@ const CROWD: u32 = 8;
 /// After an outage there would be hundreds of crowds, and fetching for all at once would leave no time to run any call.
 /// So a crowd must also have this part of the calls that have been taken up. The lesser ones follow as the backlog goes.
 const CROWDS_PART: u32 = 384;
-/// So many plain sections on one line end within half a second, even between machines.
-const MAX_CALLS_TO_DISPERSE: u32 = 32;
-/// A call that has waited for lines more often than this is late because the executor is cold, and not because it is short of time.
-const MAX_WAITS_TO_DISPERSE: u32 = 4;
-/// One that has itself missed more often than this is late because it is wide.
+/// A call that has missed more often than this, each time farther on, is wide.
 const MISSES_OF_WIDE_CALL: u32 = 128;
 /// The lines that others fight over are mostly among a call's first.
 const MAX_LINES_REGATHERED: usize = 32;
@@ -53,19 +49,17 @@ pub struct Queued {
     pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
     pub steps: u32,
-    /// How often it has missed any.
+    /// How often it has missed any after getting farther than before.
     misses: u32,
     /// The first lines that it has missed.
     gathered: Vec<LineNo>,
-    /// For its own, and for those that other calls about its address have missed.
-    waits_for_lines: u32,
     /// The most accesses that a run of it has made before it was stopped.
-    pub farthest: u32,
+    farthest: u32,
     /// What stopped its last run, and when it was first stopped by that.
     last_stop: Option<Stop>,
     got_on_at: Now,
     /// After this long without getting on it counts as stuck. That doubles whenever it proves wrong, or no call would end where
-    /// every miss is slow. Others wait that long for its lines, so it is declined before that gets [too long](Queued::keeps_lines_for).
+    /// every miss is slow. Others wait that long for its lines, so it has a limit.
     patience: Duration,
     arrived_at: Now,
     pub is_in_batch: bool,
@@ -80,14 +74,18 @@ struct Trace {
 }
 
 impl Queued {
-    /// A call that is stopped by the same thing again is not getting on, however often it runs.
-    pub fn note_stop(&mut self, stop: Option<Stop>, now: Now) {
-        self.misses += u32::from(matches!(stop, Some(Stop::Miss(_))));
+    /// A run was stopped after so many `accesses`. A call that is stopped by the same thing again is not getting on, however often it runs.
+    pub fn note_stop(&mut self, stop: Option<Stop>, accesses: u32, now: Now, most_patience: Duration) {
+        // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
+        let is_farther = accesses > self.farthest;
+        self.stops += u32::from(!is_farther);
+        self.misses += u32::from(is_farther && matches!(stop, Some(Stop::Miss(_))));
         if std::mem::replace(&mut self.last_stop, stop) != stop {
             let was_stuck = self.farthest > 0 && now >= self.got_on_at + self.patience;
-            self.patience *= 1 + u32::from(was_stuck);
+            self.patience = most_patience.min(self.patience * (1 + u32::from(was_stuck)));
             self.got_on_at = now;
         }
+        self.farthest = self.farthest.max(accesses);
     }
 
     /// Notes the lines that a run has missed, and adds those that earlier runs did and that older sections have taken since.
@@ -112,11 +110,6 @@ impl Queued {
     /// Each miss costs a round trip and a run from the start, whereas its caller would fetch whole pages and run once.
     pub fn has_gathered_for(&self, time: Duration, now: Now) -> bool {
         self.misses > MISSES_OF_WIDE_CALL && now > self.arrived_at + time
-    }
-
-    /// How long it may keep its lines from younger sections without getting on.
-    pub fn keeps_lines_for(&self) -> Duration {
-        self.patience
     }
 
     fn begin(&mut self, next: Step, now: Now) {
@@ -152,8 +145,6 @@ pub struct Queue {
     admitted: u32,
     /// Like `backlogs`, but with the arrivals.
     demands: FxHashMap<u64, u32>,
-    /// The last call that [`Queue::take_overdue`] has looked at.
-    last_reviewed: Ticket,
     /// By witness: how many of the calls are its.
     counts: Vec<usize>,
     /// By witness: the calls that have committed, and by when. It may have handed one out again before it got the batch. Such an
@@ -236,7 +227,6 @@ impl Queue {
                 steps: 0,
                 misses: 0,
                 gathered: Vec::new(),
-                waits_for_lines: 0,
                 farthest: 0,
                 last_stop: None,
                 got_on_at: self.now,
@@ -314,25 +304,14 @@ impl Queue {
         Some(queued)
     }
 
-    /// The calls that have now waited for `limit`, and only for their turn, and that would be quicker in their callers.
-    /// Those of a large crowd would not: they would take turns there too, a commit each. Nor would one that has been
-    /// waiting for lines: as a plain section it would recall them, and keep the executor from ever warming up.
-    pub fn take_overdue(&mut self, limit: Duration) -> Vec<Ticket> {
-        let unreviewed = self.last_reviewed + 1..=self.last_ticket;
-        let is_young =
-            |ticket: &Ticket| self.calls.get(ticket).is_some_and(|it| self.now < it.arrived_at + limit);
-        let end = unreviewed.clone().find(is_young).unwrap_or(self.last_ticket + 1);
-        self.last_reviewed = end - 1;
-        let ready = std::cell::LazyCell::new(|| FxHashSet::from_iter(self.ready.iter().map(|it| it.0)));
-        let is_overdue = |ticket: &Ticket| {
-            self.calls.get(ticket).is_some_and(|queued| {
-                let is_next = (self.last_admitted + 1..=self.last_current).contains(ticket);
-                let is_ready = || queued.waits_for_lines <= MAX_WAITS_TO_DISPERSE && ready.contains(ticket);
-                self.demands[&queued.call.about] <= MAX_CALLS_TO_DISPERSE
-                    && (is_next || self.passed_over.contains_key(ticket) || is_ready())
-            })
-        };
-        (*unreviewed.start()..end).filter(is_overdue).collect()
+    /// About how many calls wait only for the executor's thread.
+    pub fn runnable(&self) -> usize {
+        self.ready.len() + self.arrivals.len()
+    }
+
+    /// How many calls about the address are here.
+    pub fn demand_about(&self, about: u64) -> u32 {
+        self.demands.get(&about).copied().unwrap_or(0)
     }
 
     /// A batch has committed with the call. If that was cancelled meanwhile it may be back, with another ticket.
@@ -419,7 +398,6 @@ impl Queue {
 
     pub fn park(&mut self, ticket: Ticket, awaited: Awaited) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
-            queued.waits_for_lines += u32::from(matches!(awaited, Awaited::Line(_)));
             let step = match awaited {
                 Awaited::Line(line) => Step::Line(line * LINE_BYTES as u64),
                 Awaited::Home(home) => Step::Session(home),
@@ -475,40 +453,5 @@ impl Queue {
             }
         }
         self.ready.extend(tickets.into_iter().map(Reverse));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use holdfast_wire::ids::TryId;
-    use holdfast_wire::message::ProcedureId;
-
-    use super::*;
-
-    #[test]
-    fn a_call_that_keeps_waiting_for_lines_is_not_sent_back_to_its_caller() {
-        const LIMIT: Duration = Duration::from_secs(1);
-        let mut queue = Queue::new(1, LIMIT / 5, None);
-        for serial in [1, 2] {
-            let id = CallId { id: TryId { epoch: 1, witness: 0, serial }, tag: 0 };
-            let call = Call {
-                id,
-                procedure: ProcedureId(0),
-                about: 0,
-                input: Default::default(),
-                reads: Vec::new(),
-                born: None,
-            };
-            queue.add(call, Age { born: Time::ZERO, tie_break: 0 });
-        }
-        queue.last_current = 2;
-        let (first, ..) = queue.admit().unwrap();
-        for line in 0..10 {
-            queue.next();
-            queue.park_on_miss(first, 0, line);
-            queue.wake(Awaited::Line(line));
-        }
-        queue.now = LIMIT;
-        assert_eq!(queue.take_overdue(LIMIT), [2], "only the second has waited for its turn");
     }
 }
