@@ -4,7 +4,8 @@
 //! commit or lose each by itself, in any order. An open one may clash with sealed ones, on whose writes it has run. It is sealed only
 //! once they have committed: otherwise one of them could abort, and it would still be valid at a home that had never seen a change.
 //!
-//! A run begins a batch of its own, unless it clashes with open ones. Then it joins them into one, if they may [mix](super::mixing).
+//! A run begins a batch of its own, unless it clashes with open ones. Then it joins them into one. Batches that do not clash go as one only if
+//! they have the same [anchor](super::mixing).
 
 use std::ops::{Index, IndexMut, Range};
 
@@ -13,7 +14,7 @@ use holdfast_wire::message::Return;
 use smallvec::SmallVec;
 
 use super::batch::{Batch, Size};
-use super::mixing::{Homes, Needs};
+use super::mixing::Needs;
 use super::store::{BatchNo, Line, Store, Ticket, Touch};
 use super::workspace::Workspace;
 
@@ -111,13 +112,12 @@ impl Batches {
     }
 
     /// The batch for which a run has to wait: until that is sealed or, if it is in doubt, until it ends.
-    pub fn obstacle(&self, clashes: &Clashes, homes: &Homes) -> Option<BatchNo> {
-        let mut common = homes.clone();
+    pub fn obstacle(&self, clashes: &Clashes) -> Option<BatchNo> {
         let is_in_the_way = |&open: &BatchNo| {
-            let Batch { needs, after, is_due, .. } = &self[open];
+            let Batch { after, is_due, .. } = &self[open];
             let mut awaited =
                 clashes.open.iter().flat_map(|&other| &self[other].after).chain(&clashes.sealed);
-            !common.keep_those_of(&needs.common) || (*is_due && awaited.any(|it| !after.contains(it)))
+            *is_due && awaited.any(|it| !after.contains(it))
         };
         let in_doubt = clashes.sealed.iter().copied().find(|&sealed| self[sealed].log.is_hidden);
         in_doubt.or(clashes.open.iter().copied().find(is_in_the_way))

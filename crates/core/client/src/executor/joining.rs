@@ -7,7 +7,6 @@ use holdfast_wire::message::Return;
 
 use super::Executor;
 use super::batches::Clashes;
-use super::mixing::Homes;
 use super::queue::Awaited;
 use super::store::{BatchNo, Line, LineNo, Ticket, Touch};
 
@@ -17,7 +16,6 @@ const PASSES_TO_INSIST: u32 = 4;
 pub struct PassedOver {
     /// The lines that others wanted too.
     lines: Vec<(LineNo, Touch)>,
-    homes: Homes,
     pub awaited: BatchNo,
     passes: u32,
 }
@@ -29,7 +27,7 @@ impl Executor {
             self.workspace.fail_run();
         }
         self.workspace.drop_idle_writes();
-        match self.find_place(ticket, self.lines_of_run(), &self.workspace.homes) {
+        match self.find_place(ticket, self.lines_of_run()) {
             Ok(clashes) => {
                 self.queue.note_in_batch(ticket);
                 self.supply.note_writes_of_run(&self.workspace);
@@ -47,9 +45,9 @@ impl Executor {
 
     /// Parks a call that would only be passed over again. Returns whether it has.
     pub(super) fn passes_over_unrun(&mut self, ticket: Ticket) -> bool {
-        let Some(PassedOver { lines, homes, .. }) = self.queue.passed_over(ticket) else { return false };
+        let Some(PassedOver { lines, .. }) = self.queue.passed_over(ticket) else { return false };
         let lines = lines.iter().filter_map(|&(line, touch)| Some((self.workspace.store.get(line)?, touch)));
-        let Err(awaited) = self.find_place(ticket, lines, homes) else { return false };
+        let Err(awaited) = self.find_place(ticket, lines) else { return false };
         let passed = self.queue.take_passed_over(ticket);
         self.await_batch(ticket, PassedOver { awaited, ..passed.expect("it has just been looked at") });
         true
@@ -65,7 +63,6 @@ impl Executor {
         &self,
         ticket: Ticket,
         mut lines: impl Iterator<Item = (&'a Line, Touch)> + Clone,
-        homes: &Homes,
     ) -> Result<Clashes, BatchNo> {
         let mut clashes = Clashes::default();
         let mut has_rival = false;
@@ -82,7 +79,7 @@ impl Executor {
             (insists && !clashes.brings(line) && rival.lines.iter().any(clashes_here))
                 .then_some(rival.awaited)
         };
-        let obstacle = self.batches.obstacle(&clashes, homes);
+        let obstacle = self.batches.obstacle(&clashes);
         let obstacle = obstacle.or_else(|| if has_rival { lines.find_map(awaited_by_rival) } else { None });
         obstacle.map_or(Ok(clashes), Err)
     }
@@ -94,7 +91,7 @@ impl Executor {
             self.lines_of_run().filter(is_contested).map(|(line, touch)| (line.number, touch)).collect();
         let passes = self.queue.passed_over(ticket).map_or(0, |earlier| earlier.passes);
         self.undo_run(ticket);
-        self.await_batch(ticket, PassedOver { lines, homes: self.workspace.homes.clone(), awaited, passes });
+        self.await_batch(ticket, PassedOver { lines, awaited, passes });
     }
 
     fn await_batch(&mut self, ticket: Ticket, mut passed: PassedOver) {

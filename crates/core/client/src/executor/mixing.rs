@@ -1,12 +1,12 @@
-//! Which calls may share a batch.
+//! Which home's loss may leave a batch in doubt.
 //!
 //! A section is in doubt for as long as a home that may have voted yes has lost its majority, and keeps its lines locked at all the
-//! others. If a batch held a call that needs nothing of the lost home, that call's lines would be out of everybody's reach for no
+//! others. If a batch held a call that has nothing to do with the lost home, that call's lines would be out of everybody's reach for no
 //! reason of their own.
 //!
-//! So all calls of a batch need one home in common, and that [votes last](holdfast_wire::message::BatchPart::votes_last). Until then it can
-//! abort the batch without a word from any other, and afterwards it knows that the batch has committed. Only its own loss leaves the
-//! batch in doubt.
+//! So one home, the batch's *anchor*, [votes last](holdfast_wire::message::BatchPart::votes_last). Until then it can abort the batch without
+//! a word from any other, and afterwards it knows that the batch has committed. Only its own loss leaves the batch in doubt. Each call
+//! needs the anchor, or is chained by shared lines to one that does.
 
 use holdfast_wire::ids::HomeId;
 use smallvec::SmallVec;
@@ -32,10 +32,8 @@ impl Homes {
         self.0.contains(&home)
     }
 
-    /// Returns whether any are left.
-    pub fn keep_those_of(&mut self, other: &Homes) -> bool {
+    fn keep_those_of(&mut self, other: &Homes) {
         self.0.retain(|home| other.contains(*home));
-        !self.0.is_empty()
     }
 }
 
@@ -43,8 +41,8 @@ impl Homes {
 #[derive(Default)]
 pub struct Needs {
     /// The homes that every one of them needs.
-    pub common: Homes,
-    /// One of those, and a witness of its calls if possible.
+    common: Homes,
+    /// One of those if there is any, and a witness of its calls if possible.
     pub anchor: HomeId,
     /// The homes that any of them needs.
     pub all: Homes,
@@ -55,12 +53,12 @@ impl Needs {
         Needs { common: homes.clone(), anchor: witness, all: homes.clone() }
     }
 
+    /// The other calls share a line with these, or have the same anchor.
     pub fn add(&mut self, other: &Needs) {
-        let has_common = self.common.keep_those_of(&other.common);
-        assert!(has_common, "a lost home would leave calls in doubt that do not need it");
+        self.common.keep_those_of(&other.common);
         other.all.0.iter().for_each(|&home| self.all.insert(home));
         let anchors = [self.anchor, other.anchor].into_iter().find(|&home| self.common.contains(home));
-        self.anchor = anchors.unwrap_or(self.common.0[0]);
+        self.anchor = anchors.or(self.common.0.first().copied()).unwrap_or(self.anchor);
     }
 
     /// None if all calls need the same homes, which may then vote at once.

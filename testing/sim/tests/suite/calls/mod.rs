@@ -5,6 +5,7 @@
 
 mod aftermath;
 mod busy;
+mod chains;
 mod circles;
 mod gathering;
 mod last_votes;
