@@ -41,6 +41,7 @@ fn trap_for(bug: Bug) -> fn() {
         | Bug::BatchSentBeforeItsPredecessorsTime
         | Bug::FetchOvertakesAnAdd
         | Bug::FailedRunNotValidated => seeds_with_calls_pass_on_this_thread,
+        Bug::ChainVotesAtOnce => calls::chains::calls_beside_a_chain_go_on_whichever_home_is_lost,
         Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_comes,
         Bug::CopiesShareResults => calls::traps::a_copy_does_not_get_the_result_of_the_others_call,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,

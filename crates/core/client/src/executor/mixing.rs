@@ -8,6 +8,7 @@
 //! a word from any other, and afterwards it knows that the batch has committed. Only its own loss leaves the batch in doubt. Each call
 //! needs the anchor, or is chained by shared lines to one that does.
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use smallvec::SmallVec;
 
@@ -63,6 +64,7 @@ impl Needs {
 
     /// None if all calls need the same homes, which may then vote at once.
     pub fn last_voter(&self) -> Option<HomeId> {
-        (self.common != self.all).then_some(self.anchor)
+        let is_left_out = planted(Bug::ChainVotesAtOnce) && self.common.0.is_empty();
+        (self.common != self.all && !is_left_out).then_some(self.anchor)
     }
 }

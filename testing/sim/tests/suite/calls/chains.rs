@@ -83,7 +83,7 @@ fn calls_with_no_home_in_common_commit_together() {
 }
 
 #[test]
-fn calls_beside_a_chain_go_on_whichever_home_is_lost() {
+pub fn calls_beside_a_chain_go_on_whichever_home_is_lost() {
     for lost in 0..HOMES {
         let mut gathered = gather();
         lose(&mut gathered, lost);

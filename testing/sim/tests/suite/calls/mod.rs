@@ -5,7 +5,7 @@
 
 mod aftermath;
 mod busy;
-mod chains;
+pub mod chains;
 mod circles;
 mod gathering;
 mod last_votes;
