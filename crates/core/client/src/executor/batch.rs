@@ -24,8 +24,8 @@ pub struct Batch {
     pub log: Log,
     /// The sealed batches with which it shares a line that either writes. It stays open until they have committed.
     pub after: SmallVec<[BatchNo; 8]>,
-    /// It has had a wait already, and takes no run that would give it another. It might never be sealed otherwise.
-    pub is_due: bool,
+    /// The newest call when its first wait ended. From then on it is *due*, and no later call may give it another wait. It might never be sealed otherwise.
+    pub due_after: Option<Ticket>,
     /// None while it is open.
     pub sealed: Option<Sealed>,
 }

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::batch::{Batch, Size};
 use super::mixing::Needs;
-use super::store::{BatchNo, Line, Store, Ticket, Touch};
+use super::store::{BatchNo, Line, Store, Ticket};
 use super::workspace::Workspace;
 
 /// Nothing runs while the open batches come to this, or all to three times as much.
@@ -31,13 +31,6 @@ const MAX_LINES_TO_REUSE: usize = 1 << 10;
 pub struct Clashes {
     open: SmallVec<[BatchNo; 8]>,
     sealed: SmallVec<[BatchNo; 8]>,
-}
-
-impl Clashes {
-    /// Whether the run's batch has the line already.
-    pub fn brings(&self, line: &Line) -> bool {
-        line.users.iter().any(|(user, _)| self.open.contains(user))
-    }
 }
 
 #[derive(Default)]
@@ -87,10 +80,6 @@ impl Batches {
             || self.all.len() - self.vacant.len() >= MAX_BATCHES
     }
 
-    pub fn is_open(&self, batch: BatchNo) -> bool {
-        !self[batch].calls.is_empty() && self[batch].sealed.is_none()
-    }
-
     /// The vacant ones too.
     pub fn numbers(&self) -> Range<BatchNo> {
         0..self.all.len() as BatchNo
@@ -101,9 +90,10 @@ impl Batches {
         self.open.iter().copied().find(|&open| self[open].after.contains(&batch))
     }
 
+    /// For a line of the run that has just ended.
     #[inline]
-    pub fn add_clashes(&self, line: &Line, touch: Touch, clashes: &mut Clashes) {
-        for &(user, _) in line.users.iter().filter(|user| user.1.clashes_with(touch)) {
+    pub fn add_clashes(&self, line: &Line, clashes: &mut Clashes) {
+        for &(user, _) in line.users.iter().filter(|user| user.1.clashes_with(line.in_run)) {
             if !clashes.open.contains(&user) && !clashes.sealed.contains(&user) {
                 let kind = if self[user].sealed.is_some() { &mut clashes.sealed } else { &mut clashes.open };
                 kind.push(user);
@@ -111,13 +101,13 @@ impl Batches {
         }
     }
 
-    /// The batch for which a run has to wait: until that is sealed or, if it is in doubt, until it ends.
-    pub fn obstacle(&self, clashes: &Clashes) -> Option<BatchNo> {
+    /// The batch for which a run has to wait: until that is sealed or, if it is in doubt, until it ends. The run counts as that of the call `rank`.
+    pub fn obstacle(&self, clashes: &Clashes, rank: Ticket) -> Option<BatchNo> {
         let is_in_the_way = |&open: &BatchNo| {
-            let Batch { after, is_due, .. } = &self[open];
+            let Batch { after, due_after, .. } = &self[open];
             let mut awaited =
                 clashes.open.iter().flat_map(|&other| &self[other].after).chain(&clashes.sealed);
-            *is_due && awaited.any(|it| !after.contains(it))
+            due_after.is_some_and(|last| rank > last) && awaited.any(|it| !after.contains(it))
         };
         let in_doubt = clashes.sealed.iter().copied().find(|&sealed| self[sealed].log.is_hidden);
         in_doubt.or(clashes.open.iter().copied().find(is_in_the_way))
@@ -165,7 +155,7 @@ impl Batches {
             batch.size.add(other.size);
             batch.needs.add(&other.needs);
             batch.log.absorb(number, &mut other.log, from, store);
-            batch.is_due |= other.is_due;
+            batch.due_after = batch.due_after.into_iter().chain(other.due_after).min();
             follow(batch, &other.after);
             self.vacate(from);
             self.absorbed.push((from, number));
@@ -210,8 +200,8 @@ impl Batches {
         self.flights[anchor as usize] -= 1;
     }
 
-    /// The batch has ended, and so has its log.
-    pub fn remove(&mut self, batch: BatchNo) {
+    /// The batch has ended, and so has its log. `newest` is the call that came last.
+    pub fn remove(&mut self, batch: BatchNo, newest: Ticket) {
         self.size.subtract(self[batch].size);
         if self[batch].sealed.is_none() {
             self.open_size.subtract(self[batch].size);
@@ -221,7 +211,7 @@ impl Batches {
             let successor = &mut self.all[usize::from(open)];
             if let Some(place) = successor.after.iter().position(|&it| it == batch) {
                 successor.after.swap_remove(place);
-                successor.is_due = true;
+                successor.due_after.get_or_insert(newest);
             }
         }
         self.vacate(batch);

@@ -175,7 +175,7 @@ impl Executor {
         let workspace = &mut *self.workspace;
         let changed = &mut self.supply.changed;
         self.batches[batch].log.end(batch, saved_at, &mut workspace.store, &mut workspace.embargo, changed);
-        self.batches.remove(batch);
+        self.batches.remove(batch, self.queue.last_ticket());
         self.supply.note_end_of_batch();
         self.queue.wake(Awaited::Batch(batch));
     }

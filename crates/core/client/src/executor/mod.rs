@@ -419,9 +419,6 @@ impl Executor {
 
     /// Parks or declines a call that is not to run now. Returns whether it has.
     fn holds_back(&mut self, ticket: Ticket) -> bool {
-        if self.passes_over_unrun(ticket) {
-            return true;
-        }
         let Call { id, procedure, about, .. } =
             self.queue.get_mut(ticket).expect("the queue has just named it").call;
         let rivals = || self.queue.demand_about(about);

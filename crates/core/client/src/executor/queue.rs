@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use holdfast_wire::ids::{Age, HomeId};
@@ -12,7 +12,6 @@ use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::joining::PassedOver;
 use super::store::{BatchNo, Line, LineNo, Store, Ticket};
 use super::workspace::Stop;
 use crate::SlowLog;
@@ -63,6 +62,8 @@ pub struct Queued {
     patience: Duration,
     arrived_at: Now,
     pub is_in_batch: bool,
+    /// How often its run was undone for want of a batch.
+    pub passes: u32,
     /// If the process has a slow log.
     trace: Option<Box<Trace>>,
 }
@@ -137,8 +138,6 @@ pub struct Queue {
     calls: FxHashMap<Ticket, Queued>,
     /// Also those of the `saved` calls.
     tickets: FxHashMap<CallId, Ticket>,
-    /// The calls whose last runs were undone for want of a batch.
-    passed_over: BTreeMap<Ticket, PassedOver>,
     /// How many admitted calls are about each address. None is zero.
     backlogs: FxHashMap<u64, u32>,
     /// Their sum.
@@ -235,6 +234,7 @@ impl Queue {
                 losses: 0,
                 first_postponed_at: None,
                 is_in_batch: false,
+                passes: 0,
                 blamed_at: None,
                 trace,
             },
@@ -294,7 +294,6 @@ impl Queue {
                 || format!(" about offset {:#x}{}", queued.call.about, trace.timeline.text(log.border));
             log.report("a call, in the executor,", trace.timeline.age(self.now), details);
         }
-        self.passed_over.remove(&ticket);
         self.counts[queued.call.id.id.witness as usize] -= 1;
         count_down(&mut self.demands, queued.call.about);
         if ticket <= self.last_admitted {
@@ -326,22 +325,6 @@ impl Queue {
         let saved = &mut self.saved[witness as usize];
         let count = saved.iter().take_while(|&&(_, saved_at)| saved_at <= until).count();
         saved.drain(..count).for_each(|(id, _)| _ = self.tickets.remove(&id));
-    }
-
-    pub fn passed_over(&self, ticket: Ticket) -> Option<&PassedOver> {
-        self.passed_over.get(&ticket)
-    }
-
-    pub fn oldest_passed_over(&self) -> Ticket {
-        self.passed_over.first_key_value().map_or(Ticket::MAX, |(&ticket, _)| ticket)
-    }
-
-    pub fn take_passed_over(&mut self, ticket: Ticket) -> Option<PassedOver> {
-        self.passed_over.remove(&ticket)
-    }
-
-    pub fn note_passed_over(&mut self, ticket: Ticket, passed: PassedOver) {
-        self.passed_over.insert(ticket, passed);
     }
 
     pub fn remove_those_of(&mut self, witness: HomeId) {
@@ -381,7 +364,6 @@ impl Queue {
     pub fn note_in_batch(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = true;
-            self.passed_over.remove(&ticket);
             queued.last_stop = None;
             queued.begin(Step::Batch, self.now);
         }
@@ -406,7 +388,6 @@ impl Queue {
             };
             queued.begin(step, self.now);
         }
-        self.passed_over.remove(&ticket);
         self.parked.entry(awaited).or_default().push(ticket);
     }
 
@@ -435,7 +416,6 @@ impl Queue {
     pub fn redirect(&mut self, from: BatchNo, to: BatchNo) {
         for ticket in self.take_parked(Awaited::Batch(from)) {
             self.parked.entry(Awaited::Batch(to)).or_default().push(ticket);
-            self.passed_over.entry(ticket).and_modify(|passed| passed.awaited = to);
         }
     }
 
