@@ -13,6 +13,7 @@ status: fixed
 
 Now the calls of a batch need only have one home in common, and that home votes last (`executor/mixing.rs`, `commits/last_votes.rs`). Before its vote it can abort the batch without hearing from any other. Its yes commits the batch, and it logs that decision in the same entry.
 So only the loss of that home leaves the batch in doubt, and every call in it needs that home. No timer suspends the rule.
+Calls that are chained by shared lines [have since been let into one batch](../decisions/calls-on-linked-data.md) without a common home.
 
 **Test.** In `calls::lost_homes`: `a_call_at_a_sound_home_is_not_left_in_doubt_with_one_at_a_lost_home`, `nor_is_it_just_after_the_executor_has_fallen_behind`, `nor_is_one_that_shares_a_home_and_a_batch_with_it` and `nor_if_nobody_lives_who_has_seen_all_the_votes`.
 Two more guard what the fix could have broken: `a_section_of_the_executors_process_does_not_overtake_the_last_prepare_of_a_batch` and `calls_that_share_one_home_do_not_take_turns`.

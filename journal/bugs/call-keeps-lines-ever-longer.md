@@ -9,8 +9,8 @@ status: fixed
 
 **Cause.** A call keeps its lines from younger sections for 0.2 s without getting on. That doubled whenever it proved too short, with no limit.
 
-**Fix.** A call is declined once that time would pass a second. A plain cap would have let it lose its lines at every step, and never end.
+**Fix.** That time goes up to a second. At first the call was then declined, and [that made others late](../decisions/calls-on-linked-data.md).
 
 **Test.** `calls::gathering::a_call_whose_misses_get_ever_slower_does_not_keep_its_lines_ever_longer`.
 
-**Cost.** A call with three misses of over 0.2, 0.4 and 0.8 s begins again in its caller.
+**Cost.** A call whose every miss takes over a second can lose its lines at each step. It then ends in its caller, after two timeouts.

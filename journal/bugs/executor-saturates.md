@@ -13,7 +13,7 @@ tests: [`calls_about_one_line_keep_the_bound`](../../testing/sim/tests/suite/cal
 
 **Cause.** One thread runs all the busy calls, and nothing limited the wait for it.
 
-**Fix.** A call that has waited a second for its turn is declined, and runs in its caller, if at most 32 calls are about its address. Spread over 500 lines, those calls now end within 1.05 s.
+**Fix.** While over a second of runs waits for the thread, a slow procedure's call is declined, and runs in its caller, if at most 32 calls are about its address. At first any call was that had waited a second, and [that fed itself](../decisions/calls-on-linked-data.md).
 
 **Still open.** A larger crowd goes on waiting. One line is serial: its calls take the sum of their runs, wherever they run, and as plain sections each takes a commit besides.
 We tried declining those too, and the last of 3,000 then took 4.2 s in place of 3.05 s. Only an error could end such a call sooner, and a program that wants one can set a timeout.
