@@ -7,7 +7,7 @@ tests: [`a_cold_executor_keeps_the_bound_over_hops_of_ten_milliseconds`](../../t
 ---
 # cold-executor-far-away: a new executor takes over a second to get its lines (open)
 
-**How it shows.** In the simulator, 5,000 threads call flat out on 256 pairing heaps, over hops of 7 to 14 ms. The slowest call takes up to 2 s at the start, and 1.9 to 2.6 s when the executor's machine loses power. With hops of 2 to 4 ms those are 0.7 and 1.2 s.
+**How it shows.** In the simulator, 5,000 threads call flat out on 256 pairing heaps, over hops of 7 to 14 ms. The slowest call takes up to 2.4 s at the start, and 1.9 to 2.6 s when the executor's machine loses power. With hops of 2 to 4 ms those are 0.6 and 1.2 s.
 
 **Found by.** The simulator's `distant` tests.
 

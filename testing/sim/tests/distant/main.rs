@@ -31,7 +31,9 @@ struct Tally {
     pops: RefCell<BTreeSet<(u64, u64)>>,
     /// When each call that is under way began, with its thread.
     open: RefCell<BTreeSet<(Micros, u64)>>,
+    /// Of the calls that began at `counts_from` or later.
     slowest: Cell<Micros>,
+    counts_from: Cell<Micros>,
 }
 
 struct Scene {
@@ -57,7 +59,9 @@ async fn keep_calling(
         let pops = library.call(&program, [from, to, queues::draw_delay(&mut rng)]).await.unwrap();
         assert!(tally.pops.borrow_mut().insert((from, pops)), "two calls have made one pop");
         tally.open.borrow_mut().remove(&(began, thread));
-        tally.slowest.update(|slowest| slowest.max(program.true_time() - began));
+        if began >= tally.counts_from.get() {
+            tally.slowest.update(|slowest| slowest.max(program.true_time() - began));
+        }
     }
 }
 
@@ -150,12 +154,13 @@ fn a_warm_executor_keeps_the_bound_over_hops_of_ten_milliseconds() {
     let mut scene = Scene::new(7 * MILLI, 1);
     scene.run::<3>();
     scene.tally.slowest.set(0);
+    scene.tally.counts_from.set(scene.world.now());
     let rates = scene.run::<3>();
     assert!(rates.iter().sum::<usize>() >= 3 * 10_000, "{rates:?}");
     scene.demand_bound();
 }
 
-/// About one run in four keeps the bound.
+/// A single run may keep it.
 #[test]
 fn a_cold_executor_keeps_the_bound_over_hops_of_ten_milliseconds() {
     known_issue("cold-executor-far-away", "the slowest call took", || {

@@ -52,34 +52,30 @@ fn gather() -> Gathered {
 }
 
 fn returns_in(envelope: &Envelope) -> usize {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare), _) = &envelope.message else { return 0 };
-    prepare.batch.as_ref().map_or(0, |batch| batch.returns.len())
+    prepare_in(envelope).and_then(|prepare| prepare.batch.as_ref()).map_or(0, |batch| batch.returns.len())
 }
 
-/// Has the batches before commit. From then on the home hears nothing that holds calls, and nothing of its settling.
+/// Has the batches before commit. Once the next are on their way, the home hears and says nothing more.
 fn lose(gathered: &mut Gathered, lost: HomeId) {
     let Gathered { world, earlier, .. } = gathered;
     earlier.iter().for_each(|it| world.deliver(it));
     world.run_until_sent(SECOND, |it| returns_in(it) > 0).expect("the next batches are sent");
-    world.intercept(move |it| matches!(it.message, Message::ToHome(home, ..) | Message::FromHome(home, ..) if home == lost));
+    world.intercept(move |it| is_to_home(it, lost) || is_from_home(it, lost));
 }
 
 #[test]
 fn calls_with_no_home_in_common_commit_together() {
     let Gathered { mut world, chain, earlier, .. } = gather();
-    let batches = Rc::new(std::cell::RefCell::new(Vec::new()));
-    let seen = batches.clone();
-    world.intercept(move |it| {
-        if let Message::ToHome(home, HomeRequest::Prepare(prepare), _) = &it.message {
-            seen.borrow_mut().push((prepare.key, *home));
-        }
-        false
-    });
     earlier.iter().for_each(|it| world.deliver(it));
+    let spans_all = |it: &Envelope| {
+        returns_in(it) > 0
+            && prepare_in(it).is_some_and(|it| {
+                it.participants.len() == HOMES as usize
+                    && it.batch.as_ref().is_some_and(|batch| batch.votes_last)
+            })
+    };
+    world.run_until_sent(SECOND, spans_all).expect("the chain goes as one batch");
     assert_eq!(Vec::from_iter(chain.into_iter().map(|call| world.finish(call))), [Ok(Some(3)); 3]);
-    let batches = batches.borrow();
-    let spans_all = |&(id, _): &_| (0..HOMES).all(|home| batches.contains(&(id, home)));
-    assert!(batches.iter().any(spans_all), "the chain took several batches");
 }
 
 #[test]
