@@ -67,14 +67,12 @@ fn lose(gathered: &mut Gathered, lost: HomeId) {
 fn calls_with_no_home_in_common_commit_together() {
     let Gathered { mut world, chain, earlier, .. } = gather();
     earlier.iter().for_each(|it| world.deliver(it));
-    let spans_all = |it: &Envelope| {
-        returns_in(it) > 0
-            && prepare_in(it).is_some_and(|it| {
-                it.participants.len() == HOMES as usize
-                    && it.batch.as_ref().is_some_and(|batch| batch.votes_last)
-            })
+    let is_last_of_all = |it: &Envelope| {
+        let Some(prepare) = prepare_in(it) else { return false };
+        prepare.participants.iter().count() == HOMES as usize
+            && prepare.batch.as_ref().is_some_and(|batch| batch.votes_last)
     };
-    world.run_until_sent(SECOND, spans_all).expect("the chain goes as one batch");
+    world.run_until_sent(SECOND, is_last_of_all).expect("the chain goes as one batch");
     assert_eq!(Vec::from_iter(chain.into_iter().map(|call| world.finish(call))), [Ok(Some(3)); 3]);
 }
 
