@@ -174,7 +174,7 @@ impl Executor {
             workspace: Box::new(Workspace::new(map, Store::new(homes, &config), homes, cache.border())),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::new(homes, shared.timers.failover, shared.slow_log),
-            slow_procedures: SlowProcedures::default(),
+            slow_procedures: SlowProcedures::new(shared.timers.outage),
             starts: Starts::default(),
             batches: Batches::new(homes),
             unsent: Vec::new(),
@@ -427,12 +427,7 @@ impl Executor {
             self.queue.park(ticket, Awaited::Home(id.id.witness));
         } else if let Some(&batch) = self.calls_in_doubt.get(&id) {
             self.queue.park(ticket, Awaited::Batch(batch));
-        } else if self.slow_procedures.sheds(
-            procedure,
-            self.queue.runnable(),
-            self.shared.timers.outage,
-            rivals,
-        ) {
+        } else if self.slow_procedures.sheds(procedure, self.queue.runnable(), rivals) {
             self.decline(ticket);
         } else {
             return false;

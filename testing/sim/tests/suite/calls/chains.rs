@@ -35,7 +35,7 @@ struct Gathered {
 }
 
 fn gather() -> Gathered {
-    let (mut world, executor, caller) = stage_with(Setup::new(5, HOMES as u32, 3));
+    let (mut world, executor, caller) = stage_with(Setup::new(5, HOMES, 3));
     let bumper = start_executor(&mut world, executor);
     let links = Vec::from_iter((0..HOMES).map(link));
     let others = Vec::from_iter(links.iter().map(|link| link + Z));
