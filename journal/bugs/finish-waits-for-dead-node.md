@@ -11,4 +11,6 @@ status: fixed
 
 **Fix.** The command's own level counts for the goal, and it refuses a goal that it does not speak. Once the level is written, it waits only for nodes that answer.
 
+**A second form.** If a node died after the level was required and before it was written, as just after a founding, a later `--finish` still waited for ever. It now names the node and gives up, as it does before the order.
+
 **Tests.** The cases `finish-waits-for-dead-node` and `upgrade-under-load`. The refusal of the older command has none.

@@ -65,7 +65,11 @@ fn goal(view: &View, status: &Status) -> Level {
 
 fn wish(view: &View, status: &Status) -> Result<Vec<Step>, String> {
     let goal = goal(view, status);
+    let is_any_down = status.nodes.iter().any(|it| it.newest_level.is_none());
     match obstacle(goal, view, status) {
+        Some(down) if goal == view.level.required && goal > view.level.written && is_any_down => {
+            Err(format!("the cluster cannot go to {goal} yet, since {down}"))
+        }
         _ if goal == view.level.required => Ok(Vec::new()),
         _ if goal > LEVELS.newest => {
             Err(format!("this command does not speak {goal}. Use the new release's"))
