@@ -354,6 +354,8 @@ fn a_block_that_fits_goes_round_an_allocation_in_doubt() {
             };
             section.write(account(3), &[1]).unwrap();
             let id = section.id();
+            // Nothing above need ask that home, which may not have spoken since its last pause.
+            doubter.run(|other| other.write(account(3) + 64, &[1])).unwrap();
             doubter.set_timeout(Duration::from_secs(3));
             cluster.pause(leader);
             match section.commit() {
