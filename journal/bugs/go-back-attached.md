@@ -30,7 +30,7 @@ The third is no sign of going back. It ends snapshots at each restart of a singl
 A sure sign needs a random name for each term of the root, which its log keeps and each answer of a home carries. That changes the log and the messages, and was not built.
 A program whose epoch the nodes no longer know may also be refused until it attaches anew. The steps now say to stop every program.
 
-**What fixed it.** [Timelines](../decisions/timelines.md), from level 3. Snapshots of level 2 have none, so the steps still say to stop every program before going back to those.
+**What fixed it.** [Timelines](../decisions/timelines.md), from level 3. [Snapshots of level 2 have none](go-back-at-level-2.md), so the steps still say to stop every program before going back to those.
 
 **Tests.** `going_back::` on real processes, `timelines::` in the simulator, and the model `timelines`.
 

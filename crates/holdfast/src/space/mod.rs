@@ -474,6 +474,9 @@ impl Attachment {
                 ". This machine could not look up the host name of node {node}, or not in time"
             ));
         }
+        if let Some((node, back)) = self.first_lane.refusals().iter().find(|it| *it.1 == Refusal::WentBack) {
+            why.push_str(&format!(". This program has refused node {node}: {back}"));
+        }
         if let Some(level) = self.first_lane.refusals().values().find(|it| matches!(it, Refusal::OwnLevel(_)))
         {
             why = level.to_string();

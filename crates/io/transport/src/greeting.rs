@@ -83,6 +83,12 @@ pub enum Refusal {
     /// Ours cannot.
     #[error("this program's release {0}")]
     OwnLevel(Mismatch),
+    /// It has not noted a level that all nodes once had.
+    #[error(
+        "its directory is from before an upgrade that this program has seen finished. \
+         If all nodes have gone back to snapshots, restart the program"
+    )]
+    WentBack,
     /// It is this node, and not the one that was dialled.
     #[error("node {0} answers at its address. Check each node's --id against the cluster file")]
     OtherNode(NodeId),

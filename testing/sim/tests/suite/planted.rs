@@ -100,6 +100,9 @@ fn trap_for(bug: Bug) -> fn() {
         }
         Bug::HomeServesAnyTimeline => crate::timelines::a_home_does_not_answer_a_request_of_another_timeline,
         Bug::VotesOutlastTimeline => crate::timelines::votes_of_two_timelines_do_not_add_up,
+        Bug::LostEpochSpokenFor => {
+            calls::traps::a_caller_from_a_lost_past_leaves_the_calls_of_its_epochs_next_holder_alone
+        }
         Bug::AnyHomeShips => a_deposed_leader_cannot_displace_a_later_move,
         Bug::ShipperTrusted => a_home_takes_a_slot_only_from_the_home_that_the_move_names,
         Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,

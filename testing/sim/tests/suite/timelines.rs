@@ -22,7 +22,7 @@ fn images(world: &mut World) -> Images {
     world.nodes().map(|node| (world.drive(node).disk.copy(), world.note(node).clone())).collect()
 }
 
-fn restart(world: &mut World) -> Images {
+pub fn restart(world: &mut World) -> Images {
     lose_all_power(world);
     let images = images(world);
     start_all(world, world.nodes());
@@ -30,7 +30,7 @@ fn restart(world: &mut World) -> Images {
     images
 }
 
-fn go_back(world: &mut World, images: Images) {
+pub fn go_back(world: &mut World, images: Images) {
     lose_all_power(world);
     world.forget_the_past();
     for (node, (disk, note)) in (0..).zip(images) {

@@ -226,6 +226,23 @@ impl<T> SentCalls<T> {
         }
     }
 
+    /// In this timeline the epoch is another program's, so none of these calls has reached a witness.
+    pub fn disown(&mut self, epoch: Epoch, around: &mut Surroundings<T>) {
+        let mut lost = self.accounts.split_off(&(epoch, 0));
+        self.accounts.append(&mut lost.split_off(&(epoch + 1, 0)));
+        for account in lost.into_values() {
+            account.unsent.into_iter().for_each(|unsent| around.tell(unsent.ticket, WITHDRAWN));
+            for Outstanding { ticket, call, has_timed_out, lost_executors, .. } in account.sent.into_values()
+            {
+                let news = CallNews::Void { has_timed_out, lost_executors };
+                match ticket {
+                    Some(ticket) => around.tell(ticket, news),
+                    None => drop(self.uncollected.insert(call.id, news)),
+                }
+            }
+        }
+    }
+
     /// The process is about to end, and what it has not acknowledged would be kept for good.
     pub fn leave(&mut self, clock: &Clock, router: &mut Router) {
         let busy = self.accounts.values_mut().filter(|account| !account.is_idle());

@@ -4,6 +4,7 @@
 //! loss, so a coordinator treats both alike. It takes nothing from another timeline but a whole view. With that it ends its open
 //! tries, settles its commits, and begins with an empty cache. It keeps its epoch if the new view has that as its own.
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::message::RootReply;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::{View, ViewUpdate};
@@ -61,6 +62,9 @@ impl<T> Coordinator<T> {
         let holder = |view: &View| Some(view.computes.get(&self.membership.epoch()?)?.peer);
         let loses_epoch = self.membership.epoch().is_some()
             && holder(&view).is_none_or(|it| Some(it) != holder(self.view()));
+        if loses_epoch {
+            self.lost_epoch = self.membership.epoch().zip(holder(self.view()));
+        }
 
         self.router.enter_timeline(view, self.first_cache.for_timeline(timeline), &mut self.clock);
         if let Some(Rumour { time, voucher }) = rumour {
@@ -70,6 +74,7 @@ impl<T> Coordinator<T> {
         if loses_epoch {
             self.membership.end_epoch(&self.clock);
         }
+        self.disown_lost_epoch();
         self.end_all_tries();
         for waiter in std::mem::take(&mut self.stamp_waiters) {
             self.completions.push(waiter.ticket, Err(Failure::Fenced));
@@ -80,5 +85,17 @@ impl<T> Coordinator<T> {
         self.listener.drop_messages();
         self.membership.prove_again();
         self.membership.beat_now(&self.clock);
+    }
+
+    /// Once another program has that epoch, acknowledgements in its name would make the witnesses forget the other's outcomes.
+    pub(super) fn disown_lost_epoch(&mut self) {
+        let Some((epoch, name)) = self.lost_epoch else { return };
+        let is_anothers = self.view().computes.get(&epoch).is_some_and(|holder| holder.peer != name);
+        if is_anothers && !planted(Bug::LostEpochSpokenFor) {
+            self.lost_epoch = None;
+            self.outcomes.disown(epoch);
+            let (calls, mut around) = self.calling();
+            calls.disown(epoch, &mut around);
+        }
     }
 }

@@ -50,6 +50,17 @@ impl Endpoint {
         }
     }
 
+    /// Whether a program must shun this node. Below level 3 there is no timeline to show that all nodes have gone back. A single node
+    /// with an old disk learns the level from its peers, and then passes.
+    pub(super) fn has_gone_back(&self, other: &Hello) -> bool {
+        matches!(self.hello.from, Peer::Compute(_))
+            && !self.hello.is_command
+            && self.hello.level.written >= Level::THIRD
+            && other.level.required < Level::THIRD
+            && other.history == self.hello.history
+            && other.history.is_founded()
+    }
+
     #[cfg(test)]
     pub(crate) fn hello(&self) -> &Hello {
         &self.hello

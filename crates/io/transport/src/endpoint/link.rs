@@ -53,6 +53,9 @@ impl Endpoint {
                 if self.is_replaced(&hello) {
                     return Err(Refusal::Replaced.into());
                 }
+                if self.has_gone_back(&hello) {
+                    return Err(Refusal::WentBack.into());
+                }
                 if let Some(link) = self.routes.get(&hello.from).and_then(|route| route.link)
                     && !self.connections[link].is_outdated
                 {

@@ -81,6 +81,20 @@ fn what_a_founder_assumes_lets_in_older_founders_and_no_older_cluster() {
 }
 
 #[test]
+fn a_program_shuns_a_node_from_before_the_upgrade_until_that_has_noted_it() {
+    let (cluster, history) = (cluster(1), History::default().branch(7));
+    let mut node = of(Process::node(&cluster, 0), NEWER, at(2, 2));
+    let mut program = of(Process::compute(&cluster), NEWER, at(3, 3));
+    [&mut node, &mut program].into_iter().for_each(|it| it.endpoint.set_history(&history));
+    assert_eq!(refusal(&mut node, &mut program), Refusal::WentBack);
+    node.endpoint.raise_level(at(2, 3));
+    run([&mut node, &mut program], |[node, program]| {
+        program.endpoint.send(Peer::Node(0), &numbered(0, 1));
+        node.heard.iter().any(|event| matches!(event, Event::Message(..)))
+    });
+}
+
+#[test]
 fn requiring_a_level_closes_the_links_of_older_releases_and_no_others() {
     let cluster = cluster(1);
     let mut node = of(Process::node(&cluster, 0), NEW, at(1, 1));

@@ -116,10 +116,12 @@ fn strike(world: &mut World, fault: Fault, executor: Peer, caller: Peer) {
 fn each_call_takes_effect_once(setup: fn() -> Setup) {
     use {Fault::*, Moment::*};
     let of_homes = [0, 1].into_iter().flat_map(|home| [FailOver(home), Depose(home), SlotLeaves(home)]);
-    for fault in of_homes.chain([Delay, PowerLossOfAll, ExecutorDies, ExecutorIsFenced, CallerIsFenced]) {
+    let faults = of_homes.chain([Delay, ExecutorDies, ExecutorIsFenced, CallerIsFenced]);
+    let power_losses = with_and_without_timelines(setup()).map(|it| (PowerLossOfAll, it));
+    for (fault, setup) in faults.map(|it| (it, setup())).chain(power_losses) {
         for moment in [FirstIsAsked, FirstHasVoted, LastIsAsked, LastHasLogged, LastHasVoted] {
             println!("{fault:?} when {moment:?}");
-            let (mut world, executor, caller) = stage_with(setup());
+            let (mut world, executor, caller) = stage_with(setup.clone());
             let [successor, reader] = [(); 2].map(|()| attach(&mut world));
             [executor, successor].into_iter().for_each(|peer| _ = start_executor(&mut world, peer));
             let calls = gather(&mut world, caller);

@@ -2,6 +2,7 @@
 //!
 //! The message of the step is either on its way when the fault strikes, or is lost to it, or comes long afterwards.
 
+use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
 use holdfast_wire::GroupId;
 
@@ -95,9 +96,13 @@ struct Scene {
 }
 
 fn at_each_step(play: impl Fn(Scene)) {
+    at_each_step_with(&Setup::new(5, 2, 3), play);
+}
+
+fn at_each_step_with(setup: &Setup, play: impl Fn(Scene)) {
     for (step, is_held_back) in STEPS.into_iter().flat_map(|step| [(step, false), (step, true)]) {
         println!("  {step:?}, held back: {is_held_back}");
-        let (mut world, executor, caller) = stage();
+        let (mut world, executor, caller) = stage_with(setup.clone());
         let reader = attach(&mut world);
         start_executor(&mut world, executor);
         let volunteer = Volunteer::new(&mut world, caller);
@@ -181,8 +186,9 @@ fn a_call_takes_effect_once_whatever_befalls_a_leader() {
 /// The results must come back from the logs, or from the checkpoints.
 #[test]
 fn a_call_takes_effect_once_through_a_power_loss_of_all_nodes() {
-    for is_checkpointed in [false, true] {
-        at_each_step(|Scene { mut world, caller, job, held_back, .. }| {
+    let setups = with_and_without_timelines(Setup::new(5, 2, 3));
+    for (setup, is_checkpointed) in setups.iter().flat_map(|it| [(it, false), (it, true)]) {
+        at_each_step_with(setup, |Scene { mut world, caller, job, held_back, .. }| {
             if is_checkpointed {
                 world.pause(caller);
                 (0..3).for_each(|node| world.ask_for_checkpoint(node, GroupId::Home(0)));

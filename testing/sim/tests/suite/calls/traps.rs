@@ -722,6 +722,27 @@ pub fn a_copy_does_not_get_the_result_of_the_others_call() {
     assert_eq!((answers.take(), count(&mut world)), (vec![Ok(Some(2)), Ok(Some(1))], 2));
 }
 
+#[test]
+pub fn a_caller_from_a_lost_past_leaves_the_calls_of_its_epochs_next_holder_alone() {
+    let (mut world, executor, _) = stage();
+    let images = crate::timelines::restart(&mut world);
+    start_executor(&mut world, executor);
+    let stale = attach(&mut world);
+    (1..=3).for_each(|count| assert_eq!(call(&mut world, stale), Ok(Some(count))));
+    let job = send(&mut world, stale);
+    world.run_until_sent(SECOND, is_send).expect("the call is sent");
+    world.pause(stale);
+    crate::timelines::go_back(&mut world, images);
+    await_whole(&mut world);
+    let newcomer = attach(&mut world);
+    assert_eq!(world.epoch_of(newcomer), world.epoch_of(stale));
+    assert_eq!(call(&mut world, newcomer), Ok(Some(1)));
+    world.resume(stale);
+    assert_eq!(world.finish(job), Ok(Some(2)));
+    (3..=6).for_each(|count| assert_eq!(call(&mut world, newcomer), Ok(Some(count))));
+    assert_eq!(count(&mut world), 6);
+}
+
 /// Node 2 never got the batch, and the operator tries to go on from there.
 #[test]
 fn an_order_to_force_the_witness_on_loses_no_call() {

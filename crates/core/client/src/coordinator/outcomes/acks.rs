@@ -108,6 +108,10 @@ impl Accounts {
         }
     }
 
+    pub fn close(&mut self, epoch: Epoch) {
+        self.accounts.retain(|key, _| key.0 != epoch);
+    }
+
     /// For when the program may be about to exit. Accounts with long lists of gaps wait for the next mark.
     pub fn flush(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) {
         while let Some((epoch, witness)) = self.with_news.pop() {

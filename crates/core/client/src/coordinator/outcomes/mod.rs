@@ -171,6 +171,11 @@ impl Outcomes {
         }
     }
 
+    /// In this timeline the epoch is another program's, whose outcomes must not be acknowledged.
+    pub fn disown(&mut self, epoch: Epoch) {
+        self.accounts.close(epoch);
+    }
+
     /// Sends the acknowledgements that were waiting for more to join them.
     pub fn flush(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) {
         self.accounts.flush(live, clock, router);

@@ -1,0 +1,20 @@
+"""A cluster at level 2 goes back to a snapshot. It has no timelines, and yet nothing that a program has cached may outlast that, nor may the
+moment of its recent sections. In the second try the program has a read-only key, whose stamps recur."""
+from cases.earlier_snapshots import PAST, WORDS, go_back, partial, read_in, stage
+from lab import *
+
+TRIES = 2
+
+
+def main(turn: int) -> None:
+    cluster, space = stage(is_upgraded=False, key=["c.toml", "reader.toml"][turn])
+    begin_recent = partial(space.lib.hf_begin_recent, space.space, 600_000)
+    with space:
+        need(all(space.get(WORDS[:2]) == [2, 2] for _ in range([20, 300][turn])), "the program lacks the second write")
+        need(read_in(space, begin_recent, WORDS[:2]) == [2, 2], "its recent section lacks the second write")
+        go_back(cluster)
+        for _ in range(300):
+            words = space.get(WORDS)
+            promise(words == PAST, f"the program has read {words}")
+        words = read_in(space, begin_recent, WORDS)
+        promise(words == PAST, f"its recent section has read {words}")
