@@ -102,7 +102,8 @@ def audit(section):
     trucks, shipments, due = world.trucks.numpy(), world.shipments.numpy(), world.due.numpy()
     routed = shipments[shipments["stop"] != 0]
     assert (trucks["visit_count"].sum(), trucks["load"].sum()) == (len(routed), routed["weight"].sum())
-    assert sorted(due["priority"]) == sorted(shipments["due"])
+    claimed = [priority for priority, _ in world.due.claimed()]
+    assert sorted([*due["priority"], *claimed]) == sorted(shipments["due"])
     for truck in world.trucks:
         assert all(visit.stop.truck == truck for visit in truck.visits[: truck.visit_count])
     dispatches = sum(tallies.numpy()["count"].sum() for tallies in world.crews.values())
@@ -120,7 +121,7 @@ def test_every_snapshot_of_the_running_solver_adds_up(cluster, space, freight):
 def test_the_solver_accepts_what_python_changed(cluster, space, freight):
     def postpone(section):
         world = section.root("freight")
-        shipment = world.shipments[3]
+        _, shipment = world.due.entries()[3]
         assert world.due.reprioritize(shipment.due, shipment, shipment.due + 1000)
         shipment.due += 1000
         world.roads.arcs[5].time += 7

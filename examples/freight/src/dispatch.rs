@@ -6,9 +6,10 @@
 
 use std::ops::ControlFlow;
 
-use holdfast::collections::Array;
+use holdfast::collections::{Array, Claim, Queue};
 use holdfast::{Error, Foresight, Ptr, Result, Section, Space};
 use holdfast_bench::runner::update;
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::model::{OFFERS, Offer, Shipment, Stop, Tally, Truck, Visit, WAY_EDGES, World};
@@ -64,7 +65,31 @@ pub fn dispatch(
     let lost = || broken("the queue has lost its shipments");
     let queue = world.due.choose(section)?.ok_or_else(lost)?;
     let (_, ptr) = queue.pop(section)?.ok_or_else(lost)?;
+    reroute(section, world, tally, queue, ptr, offers)
+}
 
+/// The second half of a dispatch whose search came after a claim. It fails as [`Error::Lapsed`] if the shipment has gone back.
+pub fn complete(
+    section: &mut Section,
+    world: &World,
+    tally: Ptr<Tally>,
+    claim: &Claim<Ptr<Shipment>>,
+    offers: [Offer; OFFERS],
+) -> Result<Ptr<Shipment>> {
+    world.due.complete(section, claim)?;
+    let queue = world.due.shard(rand::rng().random_range(0..world.due.shard_count()))?;
+    reroute(section, world, tally, queue, claim.value, |_| Ok(offers))
+}
+
+/// Puts a shipment that is in no queue on the best route, and into this shard.
+fn reroute(
+    section: &mut Section,
+    world: &World,
+    tally: Ptr<Tally>,
+    queue: Queue<Ptr<Shipment>>,
+    ptr: Ptr<Shipment>,
+    offers: impl FnOnce(&Shipment) -> Result<[Offer; OFFERS]>,
+) -> Result<Ptr<Shipment>> {
     section.prefetch(&[ptr.range(), queue.index_range()?])?;
     let mut shipment = section.load(ptr)?;
     shipment.offers = offers(&shipment)?;

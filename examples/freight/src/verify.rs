@@ -29,7 +29,7 @@ pub struct Snapshot {
     pub shipments: Vec<Shipment>,
     /// In the order of the world's array.
     pub edges: Vec<Edge>,
-    /// Every entry, with its priority.
+    /// Every entry, waiting or claimed, with its priority.
     pub queue: Vec<(u64, Ptr<Shipment>)>,
     /// The stops on the trucks' routes, save any that are not allocated.
     pub stops: HashMap<Ptr<Stop>, Stop>,
@@ -94,7 +94,8 @@ impl Snapshot {
             }
         }
         let (shipments, edges) = (world.shipments.to_vec(section)?, world.edges.to_vec(section)?);
-        let (queue, times_add_up) = (world.due.entries(section)?, world.roads.adds_up(section)?);
+        let queue = [world.due.entries(section)?, world.due.claimed(section)?].concat();
+        let times_add_up = world.roads.adds_up(section)?;
         Ok(Snapshot {
             world,
             trucks,

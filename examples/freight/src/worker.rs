@@ -1,23 +1,26 @@
-//! A worker process: threads that pop a shipment, search the live roads, put it on a route and requeue it.
+//! A worker process: threads that claim a shipment, search the live roads, put it on a route and requeue it.
 //!
-//! A worker keeps nothing of its own, so one that is killed loses only the sections that it had open, and one
-//! that starts carries on from what is in the space. The search runs in a read-only section beside the writing
-//! one: it crosses thousands of edges, and as part of the update every change to one would abort it.
+//! A worker claims its shipments, so those of one that is killed go back to the queue, and one
+//! that starts carries on from what is in the space. The search runs in a read-only section of its
+//! own: it crosses thousands of edges, and as part of the update every change to one would abort it.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use holdfast::{Section, Space};
+use holdfast::{Error, Section, Space};
 use holdfast_bench::runner::{Lap, look, update};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{Dispatched, Dispatcher, Findings};
-use crate::dispatch::{dispatch, find_offers, sign_on};
+use crate::dispatch::{complete, dispatch, find_offers, sign_on};
 use crate::model::World;
 use crate::say;
 use crate::search::Searcher;
+
+/// How long a thread waits for a shipment, before it looks whether it is to stop.
+const IDLE_WAIT: Duration = Duration::from_millis(200);
 
 /// What a worker prints, one to a line.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -71,12 +74,25 @@ pub fn work(
                     dispatcher.dispatch(&mut Lap::untimed(), tally, findings)?;
                 let offers = look(space, |reader| search(reader, node))?;
                 findings = Some(Findings { shipment, offers });
-            } else {
+            } else if world.due.shard_count() == 1 {
+                // With claims, shipments would leave an exact queue in order but be dispatched out of it.
                 update(space, |section| {
                     dispatch(section, &world, tally, |shipment| {
                         space.run_read_only(|reader| search(reader, shipment.node))
                     })
                 })?;
+            } else {
+                let Some(claim) = update(space, |section| world.due.claim(section, IDLE_WAIT, None))? else {
+                    continue;
+                };
+                let offers = look(space, |reader| {
+                    let node = reader.load(claim.value)?.node;
+                    search(reader, node)
+                })?;
+                match update(space, |section| complete(section, &world, tally, &claim, offers)) {
+                    Err(error) if error.downcast_ref() == Some(&Error::Lapsed) => continue,
+                    completed => completed?,
+                };
             }
             dispatched.fetch_add(1, Ordering::Relaxed);
             slowest_ms.fetch_max(started.elapsed().as_millis() as u64, Ordering::Relaxed);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use freight::cvrp::{Instance, Plan, Route};
 use freight::model::Stop;
@@ -145,6 +146,31 @@ fn calls_dispatch_in_exact_order_while_workers_and_a_node_are_killed() {
     }
     snapshot.shipments.iter_mut().max_by_key(|shipment| shipment.due).unwrap().period = 0;
     assert!(snapshot.problems().concat().contains("before its turn"));
+}
+
+#[test]
+fn a_killed_workers_shipments_go_back_to_the_queue() {
+    let cluster = Cluster::start(1, 3);
+    load_grid(&cluster, 64);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    let queue = Snapshot::take(&space).unwrap().world.due;
+    let claimed = || space.run_read_only(|section| queue.claimed(section)).unwrap().len();
+    let deadline = Instant::now() + Duration::from_secs(240);
+    while claimed() == 0 {
+        assert!(Instant::now() < deadline, "no worker died with a claim");
+        let line = "work --threads 16 --report-ms 20 --seconds 240";
+        let mut child = command(cluster.cluster_file(), line, &[]).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert!(lines.any(|line| serde_json::from_str::<Progress>(&line).unwrap().dispatched >= 100));
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    assert_eq!(Snapshot::take(&space).unwrap().problems(), [""; 0]);
+    while claimed() > 0 {
+        assert!(Instant::now() < deadline, "its shipments did not come back");
+        freight(&cluster, "work --seconds 1", &[]).unwrap();
+    }
+    assert_eq!(Snapshot::take(&space).unwrap().problems(), [""; 0]);
 }
 
 #[test]
