@@ -7,11 +7,11 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use holdfast::Space;
 use holdfast::collections::ShardedQueue;
+use holdfast::{Error, Space};
 use serde_json::json;
 
 use crate::runner::{Lap, Pace, Report, Runner, commit_once, look, update};
@@ -29,6 +29,9 @@ pub struct Options {
     /// 1 is the exact queue [default: 8 for each thread]
     #[arg(long)]
     pub shards: Option<u32>,
+    /// Claim the entry in one section, and complete it and push in the next
+    #[arg(long)]
+    pub claims: bool,
 }
 
 /// Fills a queue of its own, measures the sections, and works out their rank errors.
@@ -50,10 +53,14 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
         move |lap: &mut Lap| {
             lap.touch(space.home_of(queue.addr()));
             let entry = next.fetch_add(1, Relaxed);
-            let taken = commit_once(space, lap, |section| {
-                let taken = queue.pop(section)?;
-                queue.push(section, entry, &!entry).map(|()| taken)
-            })?;
+            let taken = if options.claims {
+                claim_and_complete(space, lap, queue, entry)?
+            } else {
+                commit_once(space, lap, |section| {
+                    let taken = queue.pop(section)?;
+                    queue.push(section, entry, &!entry).map(|()| taken)
+                })?
+            };
             popped
                 .lock()
                 .expect("nothing panics")
@@ -82,6 +89,26 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
         json!({"mean": mean, "p99": steady.get(steady.len() * 99 / 100), "max": steady.last()}),
     );
     Ok(report)
+}
+
+/// Takes an entry by a claim, and pushes `entry` as it completes that.
+fn claim_and_complete(
+    space: &Space,
+    lap: &mut Lap,
+    queue: &ShardedQueue<u64>,
+    entry: u64,
+) -> Result<Option<(u64, u64)>> {
+    while let Some(claim) = commit_once(space, lap, |section| queue.claim(section, Duration::ZERO, None))? {
+        let completed = commit_once(space, lap, |section| {
+            queue.complete(section, &claim)?;
+            queue.push(section, entry, &!entry)
+        });
+        match completed {
+            Err(error) if error.downcast_ref() == Some(&Error::Lapsed) => {}
+            completed => return completed.map(|()| Some((claim.priority, claim.value))),
+        }
+    }
+    Ok(None)
 }
 
 /// For each of `popped`, how many of the numbers below it had not been popped yet. All are under `limit`.
