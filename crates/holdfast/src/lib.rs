@@ -23,6 +23,7 @@ mod lane;
 mod lock;
 mod lookouts;
 mod options;
+mod sleepers;
 mod space;
 mod stack;
 mod typed;

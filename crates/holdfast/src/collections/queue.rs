@@ -5,8 +5,10 @@
 //! can make it conflict, so sections rarely meet. On average about 5/6 as many entries as there are shards
 //! are more urgent than the one popped. A pop finds nothing only if every shard is empty.
 
-use std::time::Duration;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
+use futures_util::future::{Either, select};
 use rand::Rng;
 use rand::seq::index::sample;
 
@@ -16,6 +18,7 @@ use super::quiet::{is_quiet, look, seems_and_is_quiet};
 use super::shard::{PRIORITY_BYTES, Shard};
 use super::slots;
 use crate::lookouts::Finding;
+use crate::sleepers::Place;
 use crate::{Addr, AsyncSection, Error, Result, chance};
 
 /// Finding a queue empty may take one line of each shard.
@@ -28,6 +31,8 @@ const OWN_SCAN: u64 = SCAN_GROWTH + SCAN_GROWTH * SCAN_GROWTH;
 const QUIET_ENTRIES: u32 = 4;
 /// How long a try waits to hear of a change that has already been committed.
 const TIME_TO_HEAR: Duration = Duration::from_millis(100);
+/// A worker that has read nothing leaves the line after this long, so that no deadline overflows.
+const LONGEST_PAUSE: Duration = Duration::from_secs(86_400);
 
 /// An empty queue of 1 to [`MAX_SHARDS`] shards. Only with one do entries leave in exact order.
 pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64) -> Result<Handle> {
@@ -99,14 +104,50 @@ pub(super) async fn await_entry(
     queue: &Handle,
     timeout: Duration,
 ) -> Result<Option<Shard>> {
-    let may_quieten = !timeout.is_zero() && queue.count > SCAN_GROWTH && section.is_plain_and_unchanged();
-    if let Some(index) = search(section, queue, may_quieten).await? {
+    let is_idle = !timeout.is_zero() && section.is_plain_and_unchanged();
+    // A forked child's try has failed, and must take no lock.
+    section.check()?;
+    let space = (is_idle && section.is_blocking).then(|| section.space().clone());
+    let mut place = space.as_ref().map(|space| space.0.sleepers.arrive(bytemuck::cast(*queue)));
+    let timeout = match &place {
+        Some(place) if place.has_joined_line() => Box::pin(wait_in_line(section, place, timeout)).await?,
+        _ => timeout,
+    };
+    if let Some(index) = search(section, queue, is_idle && queue.count > SCAN_GROWTH).await? {
+        if let Some(place) = &mut place {
+            place.has_found_entry = true;
+        }
         return Ok(Some(Shard::of(queue, index)));
     }
-    if !timeout.is_zero() && section.wait_for_change(timeout).await? {
-        return Err(Error::Conflict(None));
+    if timeout.is_zero() {
+        return Ok(None);
     }
-    Ok(None)
+    if let Some(place) = &mut place {
+        place.fall_asleep();
+    }
+    if section.wait_for_change(timeout).await? { Err(Error::Conflict(None)) } else { Ok(None) }
+}
+
+/// Sleeps until it is called, and watches only what the try has read so far. Returns what is left of `timeout`.
+async fn wait_in_line(section: &mut AsyncSection, place: &Place<'_>, timeout: Duration) -> Result<Duration> {
+    let began = Instant::now();
+    let sleep = async {
+        if section.attempt.lines_read().is_empty() {
+            return section
+                .attempt
+                .pause(timeout.min(LONGEST_PAUSE))
+                .await
+                .map_err(|failure| section.explain(failure));
+        }
+        if section.wait_for_change(timeout).await? { Err(Error::Conflict(None)) } else { Ok(()) }
+    };
+    if let Either::Right((slept, _)) = select(pin!(place.called()), pin!(sleep)).await {
+        slept?;
+    }
+    // Otherwise it could find the queue as it was when the try began.
+    section.time_each_step();
+    section.attempt.catch_up().await.map_err(|failure| section.explain(failure))?;
+    Ok(timeout.saturating_sub(began.elapsed()))
 }
 
 /// An entry that [`pop`] might take, and with one shard the one that it would.

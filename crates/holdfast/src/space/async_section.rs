@@ -44,6 +44,8 @@ pub struct AsyncSection {
     pub(super) will_finish: bool,
     /// The library runs it [beside](super::beside) the program's sections.
     pub(super) is_librarys: bool,
+    /// A thread blocks in each of its waits, so none of its futures lies unpolled.
+    pub(crate) is_blocking: bool,
     pub(super) shortages: Shortages,
     /// What the try failed with, if that came from above the protocol.
     pub(super) error: Option<Error>,
@@ -136,6 +138,7 @@ impl AsyncSection {
             is_lent: false,
             will_finish: false,
             is_librarys: false,
+            is_blocking: false,
             shortages: Shortages::default(),
             error: None,
             tries: 1,

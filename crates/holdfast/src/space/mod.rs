@@ -95,6 +95,7 @@ pub(crate) struct Attachment {
     heap: heap::SpaceState,
     calls: Calls,
     pub(crate) lookouts: crate::lookouts::Lookouts,
+    pub(crate) sleepers: crate::sleepers::Sleepers,
     pub(crate) patrols: patrols::Patrols,
     pub(crate) cluster: ClusterFile,
     options: Options,
@@ -148,6 +149,7 @@ impl Space {
             heap: Default::default(),
             calls: Calls::default(),
             lookouts: Default::default(),
+            sleepers: Default::default(),
             patrols: Default::default(),
             sweeper: Sweeper::default(),
             first_lane: Lane::start(

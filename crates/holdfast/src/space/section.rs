@@ -15,6 +15,7 @@ impl Section {
     /// For bindings that block their thread on a section's futures. The section must not have read or written yet.
     #[doc(hidden)]
     pub fn new(mut section: AsyncSection) -> Section {
+        section.is_blocking = true;
         let siblings = Siblings::join(&mut section);
         Section(section, siblings)
     }

@@ -1,6 +1,7 @@
 //! Claims on a queue's jobs, on a real cluster: against a model, and through faults.
 
 mod faults;
+mod idle;
 
 use std::collections::BTreeSet;
 use std::process::Command;
