@@ -135,10 +135,13 @@ class QueueBase {
   // Ends the claim for good. Call it in the section that saves the job's result. If the claim has ended already,
   // the section throws Lapsed and saves nothing, so each job is completed once.
   template <class In>
-  void complete(In&& in, const Claim<T>& job) const { end(hf_queue_complete, in, job); }
+  void complete(In&& in, const Claim<T>& job) const { use(hf_queue_complete, in, Mode::writing, job); }
   // Ends the claim, and puts its entry back. It is refused likewise.
   template <class In>
-  void release(In&& in, const Claim<T>& job) const { end(hf_queue_release, in, job); }
+  void release(In&& in, const Claim<T>& job) const { use(hf_queue_release, in, Mode::writing, job); }
+  // Is refused likewise, and otherwise leaves the claim as it is. So a claim can serve as a lock.
+  template <class In>
+  void validate(In&& in, const Claim<T>& job) const { use(hf_queue_validate, in, Mode::read_only, job); }
 
   // The entries that are under a claim, in no particular order.
   template <class In>
@@ -189,6 +192,7 @@ class QueueBase {
   std::optional<Claim<T>> claim(Wait wait = {}, Wait time_limit = {}) const { return claim(PlainSection(), wait, time_limit); }
   void complete(const Claim<T>& job) const { complete(PlainSection(), job); }
   void release(const Claim<T>& job) const { release(PlainSection(), job); }
+  void validate(const Claim<T>& job) const { validate(PlainSection(), job); }
   std::vector<Entry> claimed() const { return claimed(PlainSection()); }
   uint64_t approximate_size() const { return approximate_size(PlainSection()); }
   std::optional<Entry> peek() const { return peek(PlainSection()); }
@@ -218,8 +222,8 @@ class QueueBase {
   }
 
   template <class In>
-  void end(decltype(hf_queue_complete)* function, In& in, const Claim<T>& job) const {
-    operate(in, Mode::writing, [function, queue = handle_, ticket = job.ticket](hf_section* section) {
+  void use(decltype(hf_queue_complete)* function, In& in, Mode mode, const Claim<T>& job) const {
+    operate(in, mode, [function, queue = handle_, ticket = job.ticket](hf_section* section) {
       return function(section, &queue, &ticket);
     });
   }

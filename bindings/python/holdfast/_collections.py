@@ -326,6 +326,10 @@ class Queue(Collection, Generic[T], shows="Queue"):
         """Ends the claim, and puts its entry back. It is refused as `complete` is."""
         self._raw.queue_release(claim.ticket)
 
+    def validate(self, claim: Claim[T]) -> None:
+        """Is refused likewise, and otherwise leaves the claim as it is. So a claim can serve as a lock."""
+        self._raw.queue_validate(claim.ticket)
+
     def claimed(self) -> list[tuple[int, T]]:
         """The entries that are under a claim, in no particular order."""
         return self._entries(self._raw.queue_claimed())

@@ -195,6 +195,10 @@ impl Collection {
         operate!(py, self.attempt, |section| queue::release(section, &self.handle, cast(ticket)).await)
     }
 
+    fn queue_validate(&self, py: Python<'_>, ticket: TicketBytes) -> PyResult<()> {
+        operate!(py, self.attempt, |section| queue::validate(section, &self.handle, cast(ticket)).await)
+    }
+
     fn queue_claimed(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
         operate!(py, self.attempt, |section| {
             self.handle.expect_sizes(size_of::<u64>(), self.value_size)?;

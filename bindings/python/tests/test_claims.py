@@ -17,6 +17,9 @@ def test_a_claimed_job_is_completed_once(space, name):
     released = space.run(lambda section: jobs(section).claim(wait=60))
     space.run(lambda section: jobs(section).release(released))
     claim = space.run(lambda section: jobs(section).claim())
+    space.run(lambda section: jobs(section).validate(claim))
+    with pytest.raises(holdfast.Lapsed):
+        space.run(lambda section: jobs(section).validate(late))
     assert late.priority == claim.priority == 3
     for stale in [late, released]:
         with pytest.raises(holdfast.Lapsed):

@@ -303,6 +303,10 @@ export! {
         raw::queue::release(section, given(queue)?, *claim.ok_or_else(|| null("claim"))?).await
     }
 
+    fn hf_queue_validate(section, queue: Option<&Handle>, claim: Option<&Ticket>) {
+        raw::queue::validate(section, given(queue)?, *claim.ok_or_else(|| null("claim"))?).await
+    }
+
     fn hf_queue_claimed(section, queue: Option<&Handle>, value_len: usize, visit: Visitor, arg: *mut u8) {
         let contents = raw::queue::claimed(section, given(queue)?).await?;
         show(given(queue)?, contents, (size_of::<u64>(), value_len), visit, arg)

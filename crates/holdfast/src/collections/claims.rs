@@ -79,6 +79,11 @@ pub async fn release(section: &mut AsyncSection, queue: &Handle, ticket: Ticket)
     shard.push(section, priority, &value).await
 }
 
+/// Lets the section commit only while the claim lasts. It only reads, so many sections may do so at once.
+pub async fn validate(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<()> {
+    find(section, queue, ticket).await.map(drop)
+}
+
 /// The entries that are under a claim, in no particular order.
 pub async fn claimed(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
     check(queue)?;
@@ -88,6 +93,12 @@ pub async fn claimed(section: &mut AsyncSection, queue: &Handle) -> Result<Conte
 
 /// A claim that holds costs a read and a write of its own slot, and of nothing else.
 async fn end(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<(Shard, u64, Vec<u8>)> {
+    let found = find(section, queue, ticket).await?;
+    section.write(Addr(ticket.slot), bytemuck::bytes_of(&Slot::zeroed())).map(|()| found)
+}
+
+/// The claim's shard, and its entry.
+async fn find(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<(Shard, u64, Vec<u8>)> {
     check(queue)?;
     let addr = Addr(ticket.slot);
     let mut stored = vec![0; size_of::<Slot>() + queue.entry_bytes()];
@@ -108,7 +119,6 @@ async fn end(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Resu
         });
     };
     let (priority, value) = entry.split_at(size_of::<u64>());
-    section.write(addr, bytemuck::bytes_of(&Slot::zeroed()))?;
     Ok((shard, bytemuck::pod_read_unaligned(priority), value.to_vec()))
 }
 

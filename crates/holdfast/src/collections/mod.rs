@@ -69,7 +69,7 @@ pub mod raw {
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {
-        pub use crate::collections::claims::{Ticket, claim, claimed, complete, release};
+        pub use crate::collections::claims::{Ticket, claim, claimed, complete, release, validate};
         pub use crate::collections::estimate::approximate_len;
         pub use crate::collections::queue::{
             MAX_SHARDS, create, destroy, peek, pop, pop_many, pop_wait, push, remove, reprioritize, walk,

@@ -373,6 +373,11 @@ macro_rules! queue_operations {
                     claims::release(section, &self.0, claim.ticket).await
                 }
 
+                /// Fails the try as [`Error::Lapsed`] unless the claim lasts, and leaves it as it is. So a claim can serve as a lock.
+                fn validate | validate_async(&self, section, claim: &Claim<T>) -> () {
+                    claims::validate(section, &self.0, claim.ticket).await
+                }
+
                 /// The entries that are under a claim, in no particular order. It reads every claim, so prefer a read-only section.
                 fn claimed | claimed_async(&self, section) -> Vec<(u64, T)> {
                     decode(&self.0, claims::claimed(section, &self.0).await?)

@@ -117,7 +117,9 @@ fn compare<const WORDS: usize>(space: &Space, shards: usize) {
         if !is_dropped {
             model = next;
         }
+        run(space, |section| model.held.iter().try_for_each(|claim| queue.validate(section, claim)));
         for claim in stale {
+            assert_eq!(space.run(|section| queue.validate(section, &claim)), Err(Error::Lapsed));
             assert_eq!(space.run(|section| queue.complete(section, &claim)), Err(Error::Lapsed));
             assert_eq!(space.run(|section| queue.release(section, &claim)), Err(Error::Lapsed));
         }
@@ -178,6 +180,27 @@ fn a_completion_that_was_open_while_its_job_went_back_does_not_commit() {
     run(&attach(&cluster), |section| queue.release(section, &claim));
     assert!(matches!(slow.commit(), Err(Error::Conflict(_))));
     assert_eq!(run(&space, |section| queue.entries(section)), [(0, 0)]);
+}
+
+#[test]
+fn a_locks_former_holder_commits_nothing_once_another_has_it() {
+    let (cluster, space) = start();
+    let lock = filled(&space, 1, 1);
+    let guarded = run(&space, |section| section.create(&0_u64));
+    let leaver = attach(&cluster);
+    let token = take(&leaver, lock);
+    let write = |section: &mut Section, value| {
+        lock.validate(section, &token)?;
+        section.store(guarded, &value)
+    };
+    let mut slow = space.begin().unwrap();
+    write(&mut slow, 2).unwrap();
+    run(&leaver, |section| write(section, 1));
+    drop(leaver);
+    take(&attach(&cluster), lock);
+    assert!(matches!(slow.commit(), Err(Error::Conflict(_))));
+    assert_eq!(space.run(|section| write(section, 3)), Err(Error::Lapsed));
+    assert_eq!(run(&space, |section| section.load(guarded)), 1);
 }
 
 #[test]
