@@ -30,4 +30,34 @@ So only the claim's own process judges it, by its monotonic clock. A process tha
 ## Figures
 
 On three nodes, with four cores of a machine whose load was over 100: a process with 256 claims was killed, and then another was stopped. Their jobs were all back in the queue after 3.25 and 3.20 s, of which the fence takes 3.
-The suite `claims` prints these.
+The suite `claims` prints these, and the tries for a job below.
+
+The trial's dispatch loop ran on New York's roads with a queue of 512 shards, beside a feed of 20 commits a second. That was a development build on the same four busy cores, with the variants in turn.
+
+| | pop, search, commit | claim, search, complete |
+|---|---|---|
+| dispatches a second, 32 threads | 997, 533, 759 | 755, 618, 615 |
+| round trips for each | 9.3 to 10.3 | 10.0 to 10.5 |
+| dispatches a second, 256 threads | | 1,382, 1,244 |
+| the feed's commits a second, beside those 256 | | 20.0, 20.0 |
+
+`holdfast bench queue --threads 64` made 5,442, 3,349 and 3,034 a second with a pop and a push in one section. With `--claims`, which takes two sections, it made 2,417, 2,313 and 2,156.
+The freight solver's rate was not measured before and after it took up claims.
+
+## Waking few workers
+
+A push woke every try that had read the empty queue: 433 tries for a job among 625 threads. The homes cannot choose one to wake, since they know only lines. So each process does: one thread watches, and the others wait in line without reading the queue.
+
+| who joins the line | tries for a job among 200 threads, at the median: 1 shard; 1,600 |
+|---|---|
+| whoever finds another asleep | 19; 4 |
+| whoever finds another asleep or called, unless two entries were found in a row | 3; 3 |
+
+In the first, those who had lost the race for a job found the queue empty together, and all slept at it, so the sleepers grew by one with each job. The exception in the second keeps a busy queue from passing all its work through the line.
+A worker that is called first moves its try up to the present. Otherwise it would see the queue as it was, be woken at once, and call the next.
+Async sections stay out, because a future that nobody polls would hold up the line. Each process still wakes for each push.
+
+## Locks and barriers
+
+A lock needed no type of its own: it is a queue of one entry, and `validate` reads the claim's token. A barrier is not built.
+It could be a queue of memberships, each claimed by a member, and a count of arrivals. A waiter would watch the queue too, and fail once a membership has come back.
