@@ -404,18 +404,20 @@ fn a_member_that_was_behind_and_is_mended_makes_up_the_whole_disks() {
     world.kill(Peer::Node(0), Death::PowerLoss);
     world.run_for(A_FEW_SECONDS);
     lose_all_power(&mut world);
-    spoil_a_checkpoint(&mut world, 0);
+    spoil_the_checkpoints(&mut world, 0);
     put_disk(&mut world, 1, MemoryDisk::new(1));
     start_all(&mut world, 0..3);
     give_the_word(&mut world, &[1]);
     assert_serves(&mut world, 1);
 }
 
-fn spoil_a_checkpoint(world: &mut World, node: NodeId) {
+/// All of them, since a file's name does not tell its group, or whether it is still in use.
+fn spoil_the_checkpoints(world: &mut World, node: NodeId) {
     let disk = world.disk(node);
-    let (checkpoint, _) =
-        disk.list().unwrap().into_iter().find(|(name, _)| name.starts_with("checkpoint")).unwrap();
-    disk.tamper(&checkpoint, |bytes| bytes.fill(7));
+    let mut files = disk.list().unwrap();
+    files.retain(|(name, _)| name.starts_with("checkpoint"));
+    assert!(!files.is_empty());
+    files.iter().for_each(|(name, _)| disk.tamper(name, |bytes| bytes.fill(7)));
 }
 
 /// The disk refuses every block that it has, until that is written again.
@@ -964,7 +966,7 @@ fn a_former_member_with_the_same_log_does_not_hide_whom_the_root_waits_for() {
     (0..2).for_each(|node| world.ask_for_checkpoint(node, GroupId::Root));
     world.run_for(SECOND);
     lose_all_power(&mut world);
-    spoil_a_checkpoint(&mut world, 2);
+    spoil_the_checkpoints(&mut world, 2);
     put_disk(&mut world, 3, MemoryDisk::new(1));
     start_all(&mut world, 0..4);
     assert_blocked(&mut world);
@@ -1420,7 +1422,10 @@ fn node_0_hangs_and_node_2_only_votes(is_replaced: bool, hears_the_view: bool) -
             }
             message => matches!(message, Message::FromRoot(_)) && !hears_the_view,
         };
-        envelope.to == Peer::Node(2) && is_withheld
+        // Or node 2 might be the winner.
+        let stands = matches!(&envelope.message, Message::Replica(it)
+            if matches!(&it.body, ReplicaBody::Raft(raft) if raft_kind(raft) == "ask-pre-vote"));
+        (envelope.to == Peer::Node(2) && is_withheld) || (envelope.from == Peer::Node(2) && stands)
     });
     if is_replaced {
         restart(&mut world, 1);

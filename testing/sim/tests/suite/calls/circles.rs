@@ -1,6 +1,8 @@
 //! A call keeps one line from younger sections, and they are in line for the next that it needs. If its fetch of that one were
 //! younger than they are, each would wait for the other until the call counted as stuck.
 
+use holdfast_wire::space::PAGE_BYTES;
+
 use super::lost_homes::{raise, spawn_raise};
 use super::sharing::send_about_x;
 use super::*;
@@ -23,6 +25,18 @@ fn spawn_section(world: &mut World, peer: Peer, at: u64) -> Job<Result<u64, Fail
             get(attempt, at + LINE).await
         };
         run(&program, Mode::Writing, body).await
+    })
+}
+
+/// The mask of the lines that a home gives an executor, of the page at this offset.
+fn lines_handed_over(envelope: &Envelope, at: u64) -> u64 {
+    let Message::FromHome(_, HomeReply::Executor(ToExecutor::Events(_, events)), _) = &envelope.message
+    else {
+        return 0;
+    };
+    events.items().iter().fold(0, |mask, event| match event {
+        Event::Lines { lines, .. } if lines.page == at / PAGE_BYTES as u64 => mask | lines.mask,
+        _ => mask,
     })
 }
 
@@ -59,7 +73,12 @@ fn a_call_whose_batch_has_lost_does_not_wait_behind_the_sections_that_wait_for_i
 #[test]
 fn nor_does_one_that_needs_a_line_which_a_batch_has_added_to() {
     let (mut world, executor, other) = gathering::far_apart();
-    world.intercept(|it| is_batch(it, 1) || is_settling(it));
+    let held = Rc::new(Cell::new(0));
+    let lines = held.clone();
+    world.intercept(move |it| {
+        lines.set(lines.get() | lines_handed_over(it, Y));
+        is_batch(it, 1) || is_settling(it)
+    });
     world.spawn(executor, async |mut program| {
         let shared = program.shared();
         _ = send_call(&mut program, &shared, BUMP_Y, X, Bytes::new(), Vec::new(), || {}).await;
@@ -69,10 +88,13 @@ fn nor_does_one_that_needs_a_line_which_a_batch_has_added_to() {
     let older = spawn_raise(&mut world, executor, words.leak());
     world.run_for(3 * gathering::LATENCY);
     grow_younger(&mut world, other);
+    assert!(world.run_until(SECOND, |_| held.get() & 1 << 1 != 0));
     let section = spawn_section(&mut world, other, Y);
     grow_younger(&mut world, executor);
     let younger = spawn_raise(&mut world, executor, &[Y]);
-    world.run_for(26 * gathering::LATENCY);
+    assert!(world.run_until(SECOND, |_| held.get() & 1 << 9 != 0));
+    // The last line arrives, and the older call misses the first.
+    world.run_for(4 * gathering::LATENCY);
     world.stop_intercepting().iter().for_each(|batch| world.deliver(batch));
 
     assert_eq!(world.finish(section), Ok(1), "the older call had to give up its line");

@@ -325,7 +325,9 @@ impl Scene {
             move |it: &Envelope| matches!(it.to, Peer::Node(node) if node > wrong) && is_of_home(it);
         let is_rival = move |it: &Envelope| it.from != Peer::Node(wrong) && is_raft(it, "ask-pre-vote");
         world.intercept(move |it| is_digest(it) || is_rival(it) || is_raft(it, "take-over"));
-        let links = world.isolate(&[Peer::Node(0)]);
+        // Node 0 is still heard, since an entry that it alone had would keep the other of a pair from winning.
+        let links = Vec::from_iter(world.links_from(&[Peer::Node(0)]).into_iter().map(|(a, b)| (b, a)));
+        world.cut(&links);
         world.run_for(3 * SECOND);
         world.mend(&links);
         assert!(world.run_until(20 * SECOND, |world| world.leader(HOME) == Some(wrong)));
