@@ -60,6 +60,8 @@ pub struct Router {
     sidesteps: Vec<(NodeId, NodeId)>,
     /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
     ways: FxHashMap<NodeId, (NodeId, bool)>,
+    /// Who passed on the last envelope from each node that this one has yet to hear of, and so cannot dial.
+    ways_back: FxHashMap<NodeId, NodeId>,
     removed: Vec<NodeId>,
     /// The links outside the grid that are watched, and when each was last wanted.
     straight: FxHashMap<NodeId, Now>,
@@ -120,6 +122,7 @@ impl Router {
             stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
+            ways_back: FxHashMap::default(),
             removed: Vec::new(),
             straight: FxHashMap::default(),
             gateway: None,
@@ -139,6 +142,7 @@ impl Router {
     pub fn follow_view(&mut self, view: &View, now: Now) {
         let known_places = self.grid.machines().len();
         self.grid.follow(&view.nodes);
+        self.ways_back.retain(|&node, _| self.grid.place_of(node).is_none());
         self.place = self.grid.place_of(self.me);
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
         self.removed = view.duties.keys().copied().filter(|node| !is_member(node)).collect();
@@ -322,6 +326,9 @@ impl Router {
         if let Some(compute) = label.from.compute {
             self.addresses.insert(compute, (label.from.node, now));
         }
+        if let (Peer::Node(sender), None) = (sender, self.grid.place_of(label.from.node)) {
+            self.ways_back.insert(label.from.node, sender);
+        }
         Some(label)
     }
 
@@ -406,6 +413,9 @@ impl Router {
     }
 
     fn find_way(&mut self, to: NodeId, now: Now) -> (NodeId, bool) {
+        if let Some(&back) = self.ways_back.get(&to).filter(|&&back| back != to) {
+            return (back, true);
+        }
         let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else {
             return if self.try_straight(to, now) { (to, false) } else { (self.way_round(to, now), true) };
         };

@@ -7,7 +7,7 @@ use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Seen, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::view::orders::{Duty, Step};
-use holdfast_wire::{GroupId, Peer};
+use holdfast_wire::{GroupId, NodeId, Peer};
 
 use crate::stage::*;
 
@@ -127,24 +127,44 @@ fn the_root_is_repaired_after_the_operator_has_removed_some_founders() {
     await_whole(&mut world);
 }
 
+/// Returns a node that holds nothing, and has been down while all the others were replaced.
+fn stage_a_forgotten_node(cells: u32) -> (World, NodeId) {
+    let mut setup = Setup::new(6, 1, 3);
+    setup.layout.cells = cells;
+    let (mut world, ..) = stage_with(setup);
+    let is_idle = |node: &u32| world.view().unwrap().groups().all(|(_, it)| !it.members.contains(node));
+    let idle = world.nodes().find(is_idle).unwrap();
+    let others: Vec<_> = world.nodes().filter(|&node| node != idle).collect();
+    world.kill(Peer::Node(idle), Death::PowerLoss);
+    world.run_for(2 * SECOND);
+    resize(&mut world, 5, &others);
+    await_removal(&mut world, &others);
+    others.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    (world, idle)
+}
+
+#[track_caller]
+fn assert_learns_the_view(world: &mut World, idle: NodeId) {
+    world.start(idle);
+    assert!(world.run_until(5 * SECOND, |world| world.node(idle).unwrap().view().nodes.len() == 11));
+}
+
 #[test]
 fn a_node_that_holds_nothing_and_knows_only_nodes_that_have_left_is_called_by_the_root() {
     for cells in [0, 2] {
-        let mut setup = Setup::new(6, 1, 3);
-        setup.layout.cells = cells;
-        let (mut world, ..) = stage_with(setup);
-        let is_idle = |node: &u32| world.view().unwrap().groups().all(|(_, it)| !it.members.contains(node));
-        let idle = world.nodes().find(is_idle).unwrap();
-        let others: Vec<_> = world.nodes().filter(|&node| node != idle).collect();
-        world.kill(Peer::Node(idle), Death::PowerLoss);
-        world.run_for(2 * SECOND);
-        resize(&mut world, 5, &others);
-        await_removal(&mut world, &others);
-        others.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
-        world.run_for(2 * SECOND);
-        world.start(idle);
-        assert!(world.run_until(5 * SECOND, |world| world.node(idle).unwrap().view().nodes.len() == 11));
+        let (mut world, idle) = stage_a_forgotten_node(cells);
+        assert_learns_the_view(&mut world, idle);
     }
+}
+
+/// The call comes through gateways, so the node has neither the leader's address nor a connection from it.
+#[test]
+fn such_a_node_answers_a_root_that_is_not_its_neighbour() {
+    let (mut world, idle) = stage_a_forgotten_node(2);
+    let leader = world.leader(GroupId::Root).unwrap();
+    world.cut(&[(Peer::Node(leader), Peer::Node(idle))]);
+    assert_learns_the_view(&mut world, idle);
 }
 
 #[test]
