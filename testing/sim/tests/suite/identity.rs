@@ -359,6 +359,8 @@ pub fn a_program_does_not_outlive_a_forced_home() {
     world.stop_intercepting();
     world.run_for(2 * SECOND);
     world.force(HOME);
+    // A reader that joined before the force took effect would not outlive it either.
+    assert!(world.run_until(5 * SECOND, |world| world.leader(HOME).is_some()));
     assert_eq!(fresh_read(&mut world, X), Ok(1));
     assert_eq!(read(&mut world, a, [X]), Err(Failure::OtherHistory));
 }

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_known::known_issue;
+use holdfast_known::{failure_of, known_issue};
 use holdfast_sim::world::{Death, Job, Limp, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::space::LINE_BYTES;
@@ -220,8 +220,8 @@ fn a_home_with_its_majority_goes_on_without_the_root() {
 }
 
 /// Its stamps take about as long as those of a program that counts as limping, and each of its sections waits for several answers.
-fn starve_a_program(wait: u64) -> (World, Slowest) {
-    let (mut world, a, b) = stage();
+fn starve_a_program(wait: u64, seed: u64) -> (World, Slowest) {
+    let (mut world, a, b) = stage_with_seed(Setup::new(5, 2, 3), seed);
     let others = Slowest::default();
     others.start(&mut world, a, 2, MILLI, &[X]);
     Slowest::default().start(&mut world, b, 10, MILLI, &[X, Z, 2 * Z, Y]);
@@ -232,14 +232,18 @@ fn starve_a_program(wait: u64) -> (World, Slowest) {
 
 #[test]
 fn a_program_that_is_short_of_a_core_holds_up_the_others_for_less_than_the_bound() {
-    let (mut world, others) = starve_a_program(100 * MILLI);
+    let (mut world, others) = starve_a_program(100 * MILLI, 1);
     known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
 }
 
+/// In about four runs of ten it finds out in time that it limps, so one run would not do.
 #[test]
 fn so_does_one_that_waits_longer_for_its_core() {
-    let (mut world, others) = starve_a_program(120 * MILLI);
-    known_issue("limping-seeds", TOO_SLOW, || others.demand_bound(&mut world, 15 * SECOND));
+    let failure = (1..=12).find_map(|seed| {
+        let (mut world, others) = starve_a_program(120 * MILLI, seed);
+        failure_of(|| others.demand_bound(&mut world, 15 * SECOND))
+    });
+    known_issue("limping-seeds", TOO_SLOW, || assert_eq!(failure, None));
 }
 
 fn restart_all(world: &mut World) {

@@ -129,6 +129,8 @@ fn a_reader_outlasts_a_rolling_restart() {
 #[test]
 fn a_new_leader_hides_from_a_reader_what_it_enacted_in_steps_as_a_follower() {
     let (mut world, a, b) = stage_with(Setup { ops_per_step: Some(2), ..Setup::new(5, 2, 3) });
+    // A new replica keeps versions from its first pulse on.
+    world.run_for(SECOND);
     let write_all = |world: &mut World, value: u64| {
         let body = async move |attempt: &mut Try<Program>| {
             (1..16).try_for_each(|page| attempt.write(page * Z, &value.to_le_bytes()))
