@@ -41,3 +41,5 @@ Such a leader now stays unless a majority of the others are well. Demanding only
 `room::no_home_is_handed_over_to_an_election_that_must_wait_for_a_full_log` has those 35 runs.
 
 The larger disk so no longer gathers all homes, and none of the twelve old runs ends in doubt. The test again takes the first failure of any kind, and goes on to sections over just the homes that this disk leads.
+
+Among equal disks it still takes luck. With `HOLDFAST_SIM_RESEED` at 1 and 5, of 1 to 5, `room::a_section_over_all_homes_is_not_left_in_doubt_there` ended with `Unknown` too. Those runs were not traced.

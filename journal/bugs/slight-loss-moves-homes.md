@@ -28,3 +28,4 @@ These are elections in a minute, summed over three set-ups, and the slowest of e
 **What is open.** Near the threshold there are still up to five elections in a minute. A lasting suspicion of every node with two lossy links might end them, but then nobody could take over from a leader that turns late.
 
 **Test.** `grey::a_slight_loss_that_all_suffer_causes_no_election`, and `nor_does_one_that_is_near_the_threshold`, which is expected to fail.
+The first demands no election at 2% either, which holds only under most seeds: with `HOLDFAST_SIM_RESEED=1` there were two.

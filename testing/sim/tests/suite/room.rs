@@ -309,7 +309,11 @@ fn a_slot_that_does_not_fit_stays_in_service_where_it_is() {
 }
 
 fn with_disks_of(bytes: u64, setup: Setup) -> (World, Peer, Peer) {
-    let (mut world, a, b) = stage_with(setup);
+    with_disks_and_seed(bytes, setup, 1)
+}
+
+fn with_disks_and_seed(bytes: u64, setup: Setup, seed: u64) -> (World, Peer, Peer) {
+    let (mut world, a, b) = stage_with_seed(setup, seed);
     world.nodes().for_each(|node| world.disk(node).set_capacity(bytes));
     world.run_for(2 * SECOND);
     (world, a, b)
@@ -317,7 +321,19 @@ fn with_disks_of(bytes: u64, setup: Setup) -> (World, Peer, Peer) {
 
 #[test]
 fn on_disks_that_the_data_has_filled_only_new_pages_are_refused() {
-    let (mut world, a, _) = with_disks_of(1 << 20, Setup::new(3, 3, 3));
+    fill_the_disks_and_reuse_half(1);
+}
+
+/// Few runs show it.
+#[test]
+fn nor_is_freed_room_refused_to_a_second_try() {
+    holdfast_known::known_race("freed-room-refused", "Err(NoSpace)", || {
+        fill_the_disks_and_reuse_half(1 | 6 << 40)
+    });
+}
+
+fn fill_the_disks_and_reuse_half(seed: u64) {
+    let (mut world, a, _) = with_disks_and_seed(1 << 20, Setup::new(3, 3, 3), seed);
     let end = fill(&mut world, a, 0, 10);
     let end = fill(&mut world, a, end, 1);
     assert!(end * PAGE > 1 << 19, "only {end} pages fit");
@@ -366,13 +382,27 @@ fn frees_go_on_when_something_else_has_filled_the_disks() {
     assert_eq!(read(&mut world, a, [0, PAGE, 2 * PAGE]), Ok([0; 3]));
 }
 
-/// Eight programs overwrite the same data in large sections, far faster than checkpoints are written, on disks of six times the data.
 #[test]
 fn a_backlog_never_takes_the_room_that_trimming_needs() {
+    outrun_the_checkpoints(1);
+}
+
+/// Few runs show it, and its cause is not known well enough to be staged.
+#[test]
+fn nor_does_it_leave_a_replica_behind() {
+    holdfast_known::known_race("backlog-leaves-replica-behind", STAYS_BEHIND, || {
+        outrun_the_checkpoints(1 | 4 << 40)
+    });
+}
+
+const STAYS_BEHIND: &str = "a replica stays behind";
+
+/// Eight programs overwrite the same data in large sections, far faster than checkpoints are written, on disks of six times the data.
+fn outrun_the_checkpoints(seed: u64) {
     const SECTION_BYTES: u64 = 128 << 10;
-    for (seed, disk_latency) in [(1, 200), (2, 5_000), (3, 20_000)] {
-        let setup = Setup { disk_latency, stream_bytes_per_s: seed << 20, ..Setup::new(3, 6, 3) };
-        let (mut world, a, _) = with_disks_of(6 * 8 * SECTION_BYTES, setup);
+    for (speed, disk_latency) in [(1, 200), (2, 5_000), (3, 20_000)] {
+        let setup = Setup { disk_latency, stream_bytes_per_s: speed << 20, ..Setup::new(3, 6, 3) };
+        let (mut world, a, _) = with_disks_and_seed(6 * 8 * SECTION_BYTES, setup, seed);
         world.oracle = None;
         let until = world.now() + 4 * SECOND;
         let overwrite = |nth: u64| {
@@ -392,7 +422,7 @@ fn a_backlog_never_takes_the_room_that_trimming_needs() {
             jobs.iter().all(|job| job.is_done())
         };
         assert!(world.run_until(60 * SECOND, never_full));
-        await_whole(&mut world);
+        assert!(world.run_until(20 * SECOND, World::is_whole), "{STAYS_BEHIND}: {}", world.describe());
         assert_eq!(scatter(&mut world, a, 0..6 * PAGES_PER_RUN, 2), Ok(()));
     }
 }
