@@ -50,6 +50,7 @@ A push woke every try that had read the empty queue: 433 tries for a job among 6
 
 | who joins the line | tries for a job among 200 threads, at the median: 1 shard; 1,600 |
 |---|---|
+| nobody | 222; not measured |
 | whoever finds another asleep | 19; 4 |
 | whoever finds another asleep or called, unless two entries were found in a row | 3; 3 |
 
