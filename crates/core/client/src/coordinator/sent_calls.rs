@@ -379,7 +379,9 @@ impl<T> Account<T> {
         }
         let echo = self.reading.map(|(reading, _)| reading);
         let poll = Poll { epoch: self.epoch, round: self.round, echo, ended: self.ended.clone() };
-        router.send(self.witness, HomeRequest::Caller(FromCaller::Poll(Box::new(poll))), clock);
+        if router.may_acknowledge_for(self.epoch) {
+            router.send(self.witness, HomeRequest::Caller(FromCaller::Poll(Box::new(poll))), clock);
+        }
     }
 
     /// Sends what the witness lacks, and withdraws what is no longer wanted.

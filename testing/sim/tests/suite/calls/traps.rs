@@ -8,7 +8,7 @@ use holdfast_known::known_issue;
 use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
 use holdfast_storage::MemoryDisk;
-use holdfast_wire::message::{CallOutcome, Refusal, RootReply, Vote};
+use holdfast_wire::message::{CallOutcome, Refusal, RootReply, RootRequest, Vote};
 use holdfast_wire::{Epoch, GroupId};
 
 use super::*;
@@ -724,6 +724,11 @@ pub fn a_copy_does_not_get_the_result_of_the_others_call() {
 
 #[test]
 pub fn a_caller_from_a_lost_past_leaves_the_calls_of_its_epochs_next_holder_alone() {
+    [true, false].into_iter().for_each(call_beside_a_lost_past);
+}
+
+/// `wakes_first`: it enters the new timeline before the newcomer joins, and hears nothing more of the root for a while.
+fn call_beside_a_lost_past(wakes_first: bool) {
     let (mut world, executor, _) = stage();
     let images = crate::timelines::restart(&mut world);
     start_executor(&mut world, executor);
@@ -734,12 +739,25 @@ pub fn a_caller_from_a_lost_past_leaves_the_calls_of_its_epochs_next_holder_alon
     world.pause(stale);
     crate::timelines::go_back(&mut world, images);
     await_whole(&mut world);
+    let epoch = world.epoch_of(stale);
+    if wakes_first {
+        world.intercept(|it| matches!(it.message, Message::ToRoot(RootRequest::SkipEpochs { .. })));
+        world.resume(stale);
+        assert!(world.run_until(P3_BOUND, |world| !world.intercepted().is_empty()));
+    }
     let newcomer = attach(&mut world);
-    assert_eq!(world.epoch_of(newcomer), world.epoch_of(stale));
+    assert_eq!(world.epoch_of(newcomer), epoch);
     assert_eq!(call(&mut world, newcomer), Ok(Some(1)));
-    world.resume(stale);
-    assert_eq!(world.finish(job), Ok(Some(2)));
-    (3..=6).for_each(|count| assert_eq!(call(&mut world, newcomer), Ok(Some(count))));
+    world.run_for(SECOND);
+    if wakes_first {
+        assert_eq!(call(&mut world, newcomer), Ok(Some(2)));
+        world.stop_intercepting();
+    } else {
+        world.resume(stale);
+    }
+    let made = 2 + u64::from(wakes_first);
+    assert_eq!(world.finish(job), Ok(Some(made)));
+    (made + 1..=6).for_each(|count| assert_eq!(call(&mut world, newcomer), Ok(Some(count))));
     assert_eq!(count(&mut world), 6);
 }
 

@@ -169,7 +169,9 @@ impl Accounts {
         };
         assert!(expired.bound() <= account.ended.bound(), "a witness would forget a try that has not ended");
         let acks = Acks { epoch, ended: account.ended.clone(), expired, doubted: account.doubted.clone() };
-        router.send(witness, HomeRequest::Acknowledge(Box::new(acks)), clock);
+        if router.may_acknowledge_for(epoch) {
+            router.send(witness, HomeRequest::Acknowledge(Box::new(acks)), clock);
+        }
     }
 
     #[cfg(test)]
