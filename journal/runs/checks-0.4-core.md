@@ -23,7 +23,7 @@ To find the tests that a timeline weakens, the simulator logged each staged mess
 | `a_dead_programs_try_is_settled_in_time_though_the_root_was_away` | As strict: it runs at both levels, and its planted bug is caught. |
 | `a_call_takes_effect_once_through_a_power_loss_of_all_nodes`, and the power loss in the two sweeps of `last_votes` | Weaker, since the timeline dropped what they had held back. They now run at both levels. |
 | `confused::`, where a time is wrong before it has its voucher | That voucher is now dropped as of another timeline. The other half of each test still reaches the check word. |
-| `nor_does_a_snapshot`, `nor_does_a_recent_moment` | Stricter at level 3. But all of `going_back::` now rests on timelines, which left level 2's signs with no test. The case `go-back-with-warm-cache` stages them again. It has not been run with a sign switched off. |
+| `nor_does_a_snapshot`, `nor_does_a_recent_moment` | Stricter at level 3. But all of `going_back::` now rests on timelines, which left level 2's signs with no test. The case `go-back-with-warm-cache` stages them again, and fails with any one of the three switched off. |
 | `upgrade-under-load`, `finish-fences-reader`, `founded-beside-older-node`, `samples.rs` | As strict, one release on. |
 | `withdrawal-before-upgrade` | It no longer stages its bug, since 0.3.0 records the withdrawal itself, and 0.2.0 cannot run beside this release. Two tests of `trust::` still do. |
 | What went with level 1 | No test, only the golden bytes of its messages. Those of level 2 and of level 1's stored types are unchanged. |

@@ -13,8 +13,9 @@ def main(turn: int) -> None:
         need(all(space.get(WORDS[:2]) == [2, 2] for _ in range([20, 300][turn])), "the program lacks the second write")
         need(read_in(space, begin_recent, WORDS[:2]) == [2, 2], "its recent section lacks the second write")
         go_back(cluster)
+        promise(space.get(WORDS[3:]) == PAST[3:], "the program does not read what the directory has")
+        words = read_in(space, begin_recent, WORDS)
+        promise(words == PAST, f"its recent section has read {words}")
         for _ in range(300):
             words = space.get(WORDS)
             promise(words == PAST, f"the program has read {words}")
-        words = read_in(space, begin_recent, WORDS)
-        promise(words == PAST, f"its recent section has read {words}")
