@@ -126,7 +126,9 @@ class QueueBase {
   std::optional<Claim<T>> claim(In&& in, Wait wait = {}, Wait time_limit = {}) const {
     Claim<T> job;
     bool found = false;
-    operate(in, Mode::writing, [&, queue = handle_, ms = to_ms(wait), limit_ms = to_ms(time_limit)](hf_section* section) {
+    // A limit that is already past must not turn into 0, which is none.
+    const uint32_t limit_ms = time_limit == Wait::zero() ? 0 : std::max<uint32_t>(to_ms(time_limit), 1);
+    operate(in, Mode::writing, [&, queue = handle_, ms = to_ms(wait), limit_ms](hf_section* section) {
       return hf_queue_claim(section, &queue, ms, limit_ms, &job.ticket, &job.priority, &job.value, sizeof(T), &found);
     }, &found);
     return found ? std::optional(job) : std::nullopt;

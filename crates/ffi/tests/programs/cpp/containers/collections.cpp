@@ -100,6 +100,15 @@ static void a_claimed_job_is_completed_once() {
   CHECK(atomically([=] { return book->count == 2 && book->waiting.claimed().empty() && book->waiting.pop()->second == again.value; }));
 }
 
+static void a_time_limit_that_is_past_is_still_a_limit() {
+  using namespace std::chrono_literals;
+  const Shared<Book> shared;
+  Book *const book = &*shared;
+  atomically([=] { book->add(1); });
+  CHECK(atomically([=] { return book->waiting.claim(0s, -5ms); }).has_value());
+  CHECK(atomically([=] { return book->waiting.pop(1min); }).has_value());
+}
+
 static void what_could_go_wrong_silently_is_refused() {
   struct Leg {
     int miles;
@@ -120,4 +129,4 @@ static void what_could_go_wrong_silently_is_refused() {
 }
 
 MAIN(CASE(they_commit_and_restart_with_the_section), CASE(threads_wait_and_call), CASE(a_claimed_job_is_completed_once),
-     CASE(what_could_go_wrong_silently_is_refused))
+     CASE(a_time_limit_that_is_past_is_still_a_limit), CASE(what_could_go_wrong_silently_is_refused))
