@@ -41,7 +41,14 @@ pub(crate) use step;
 impl Try {
     /// Its steps block the thread, whose other greenlets may be in sections too. A [`Section`] does not wait for their claims.
     pub fn new(section: AsyncSection) -> Try {
-        Try::of(Box::new(Section::new(section)))
+        let mut section = Box::new(Section::new(section));
+        // SAFETY: neither call takes an argument, or can fail.
+        let is_main_thread = unsafe { libc::gettid() == libc::getpid() };
+        // Python runs the handlers of signals there.
+        if is_main_thread {
+            section.as_async().expect_interruptions();
+        }
+        Try::of(section)
     }
 
     fn of(section: Box<Section>) -> Try {

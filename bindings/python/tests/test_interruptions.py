@@ -8,7 +8,7 @@ import signal
 import sys
 import threading
 import weakref
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from conftest import attach
@@ -308,3 +308,25 @@ def test_an_error_that_interrupts_any_line_of_a_section_never_denies_its_commit(
         assert "of another section" in str(end)
     assert (holdfast.Unavailable, True) not in ends
     assert {(holdfast.Unavailable, False), (holdfast.Unknown, True)} <= ends
+
+
+def test_a_handler_that_interrupts_a_wait_on_a_queue_holds_up_no_other_waiter(space, name):
+    space.run(lambda section: section.set_root(name, section.create(holdfast.Queue[i64])))
+    served = []
+
+    def pop():
+        return space.run(lambda section: section.root(name).pop(wait=60))
+
+    def push_and_join(number, frame):
+        with ThreadPoolExecutor() as pool:
+            worker = pool.submit(pop)
+            # Time for the worker to fall asleep.
+            wait([worker], timeout=1)
+            space.run(lambda section: section.root(name).push(1, 2))
+            served.append(worker.result(timeout=20))
+        raise TimeIsUp
+
+    with handling(push_and_join), pytest.raises(TimeIsUp):
+        threading.Timer(1, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
+        pop()
+    assert served == [(1, 2)]

@@ -31,8 +31,8 @@ const OWN_SCAN: u64 = SCAN_GROWTH + SCAN_GROWTH * SCAN_GROWTH;
 const QUIET_ENTRIES: u32 = 4;
 /// How long a try waits to hear of a change that has already been committed.
 const TIME_TO_HEAR: Duration = Duration::from_millis(100);
-/// A worker that has read nothing leaves the line after this long, so that no deadline overflows.
-const LONGEST_PAUSE: Duration = Duration::from_secs(86_400);
+/// A worker that has read nothing waits in line by such pauses. The lane keeps each until its end, even if the worker is called sooner.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 /// An empty queue of 1 to [`MAX_SHARDS`] shards. Only with one do entries leave in exact order.
 pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64) -> Result<Handle> {
@@ -133,11 +133,11 @@ async fn wait_in_line(section: &mut AsyncSection, place: &Place<'_>, timeout: Du
     let began = Instant::now();
     let sleep = async {
         if section.attempt.lines_read().is_empty() {
-            return section
-                .attempt
-                .pause(timeout.min(LONGEST_PAUSE))
-                .await
-                .map_err(|failure| section.explain(failure));
+            while let Some(left) = timeout.checked_sub(began.elapsed()) {
+                let paused = section.attempt.pause(left.min(LONGEST_PAUSE)).await;
+                paused.map_err(|failure| section.explain(failure))?;
+            }
+            return Ok(());
         }
         if section.wait_for_change(timeout).await? { Err(Error::Conflict(None)) } else { Ok(()) }
     };

@@ -376,6 +376,12 @@ impl AsyncSection {
         self.will_finish = true;
     }
 
+    /// For bindings that may run the program's code in the middle of a wait. No other thread then relies on this one to watch a queue.
+    #[doc(hidden)]
+    pub fn expect_interruptions(&mut self) {
+        self.is_blocking = false;
+    }
+
     /// One turn of [`Space::run`], after the body. False: the next try has begun, and the body must run again. True:
     /// the section has committed or, if the body did not succeed, the body's error may be believed.
     pub async fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
