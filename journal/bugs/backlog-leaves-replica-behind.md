@@ -1,6 +1,6 @@
 ---
 status: open
-kind: slow
+kind: crashes
 summary: On small disks, after large writes that far outran the checkpoints, one node can stop trimming its log and stay behind in its groups. The others serve on.
 workaround: Give the disks more room.
 tests: [`nor_does_it_leave_a_replica_behind`](../../testing/sim/tests/suite/room.rs)

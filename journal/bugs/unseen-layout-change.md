@@ -1,5 +1,9 @@
 ---
-status: fixed
+status: limit
+kind: unseen-code
+summary: A root opens although the code of a comparison or a hash has changed, or a field that `HOLDFAST_FIELDS` omits, or an enumerator outside -16 to 255 that is no power of two. [C++ does not show those](../../docs/guides/changing-types.md#what-is-checked).
+workaround: List every field, and give such a type a new `holdfast_tag` when you change it.
+tests: [`every_change_that_cpp_shows_is_refused_whichever_compiler_stored_the_root`](../../crates/ffi/tests/suite/layouts.rs)
 ---
 # Changed C++ types that opened their root
 

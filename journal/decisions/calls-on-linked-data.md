@@ -65,5 +65,18 @@ We guessed that this made the cold start slow. [Demanding 4, 8 or 32 such misses
 Crawling on from each missed line, or having its home explore after two steps and not five, left it between 2.2 and 3.0 s, against 2.7, with the executor killed after 3 s.
 The slowest calls there are a sum: their wait at the old executor, a second with none, and their misses at the new one.
 
+## On real processes
+`bench/distant --workload queues --calls --seconds 25` on 32 EPYC cores, with `3d4daf35` and `f66d1f3c` in turn. Neither had a profile. Every run verified. *Stolen* is what the host took from all cores during the run.
+
+| | calls a second | median, ms | p99, ms | slowest, s | stolen, s |
+|---|---|---|---|---|---|
+| before | 3,400; 3,800; 3,000 | 109; 114; 125 | 18,100; 17,800; 41,900 | 31; 29; 60 | 1; 1; 11 |
+| after | 20,200; 17,800; 14,600 | 213; 174; 195 | 868; 868; 4,850 | 1.6; **75**; **68** | 4; 20; 87 |
+| after, through the kill of a node and of the executor | 20,700 | 201 | 844 | 1.6 | 6 |
+| after, with hops of 8 to 12 ms | 9,300 | 381 | 2,690 | **4.5** | 3 |
+
+So the rate is 5.3 times what it was, by the medians. But **some calls still starve,** in the two runs from which the host took most, and for longer than before. Their rates fell by a quarter and by half, as if threads were getting stuck one by one.
+That is not traced. We suspect the one decline that is left, of a call that waits half a second for the heap, after which such calls queue on the heap's metadata in their callers. The simulator's workload does not allocate, so it cannot show that.
+
 ## What is left
 Over hops of 10 ms [a cold executor still misses the 2 s](../bugs/cold-executor-far-away.md). A warm one is bound by latency: a call waits 70 ms for its stamp to be vouched for, and 220 ms for its batch and the one before.

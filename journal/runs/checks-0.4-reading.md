@@ -43,3 +43,9 @@ It found no lost data and no wrong answer under faults alone.
 **A called worker leaves its sleep behind.** If it had read nothing, `wait_in_line` drops a `Task::Sleep`, which the coordinator keeps with its mailbox until the timeout, or for a day. So workers that wait without end cost memory for each time they are called.
 
 **A Python handler can hold up the line.** Handlers run while the main thread's future lies unpolled. If that thread watches the queue, a push wakes none of the process's workers until the handler ends or their timeouts pass. A handler that pushes last jobs and then joins the workers can so hang.
+
+## What came of it
+- A waiter's pause is now 10 s at most, and Python's main thread keeps out of the line of waiters. Only the second has a test.
+- `code`, `scope` and `unlisted` are expected failures again, and the calls of the warm executor's cold start have a ceiling of 3 s.
+- The witnesses' gap is [one-key-two-witnesses](../bugs/one-key-two-witnesses.md).
+- `fibers.cpp` failed with the proposed 2,200 bytes a level, so it keeps 2,560. Release 0.3.0 allowed 4,096.

@@ -3,6 +3,7 @@
 use std::fs;
 
 use holdfast::layout::{Field, Kind, Layout};
+use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
 use crate::tools::{compile, program, run, shell};
@@ -104,6 +105,10 @@ fn every_change_that_cpp_shows_is_refused_whichever_compiler_stored_the_root() {
     let cluster = Cluster::start(1, 1);
     run_marks(&cluster, "g++ -std=gnu++20", &[&["store"], &["open"], &["change"]]);
     run_marks(&cluster, "clang++ -std=c++20 -fno-rtti", &[&["open"], &["change"]]);
+    let said = run(&cluster, &cluster.folder().join("marks"), &["unseen"]);
+    for change in ["code", "scope", "unlisted"] {
+        known_issue("unseen-layout-change", "opens", || assert!(!said.contains(change), "{said}"));
+    }
 }
 
 #[test]

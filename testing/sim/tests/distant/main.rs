@@ -59,8 +59,11 @@ async fn keep_calling(
         let pops = library.call(&program, [from, to, queues::draw_delay(&mut rng)]).await.unwrap();
         assert!(tally.pops.borrow_mut().insert((from, pops)), "two calls have made one pop");
         tally.open.borrow_mut().remove(&(began, thread));
+        let took = program.true_time() - began;
         if began >= tally.counts_from.get() {
-            tally.slowest.update(|slowest| slowest.max(program.true_time() - began));
+            tally.slowest.update(|slowest| slowest.max(took));
+        } else {
+            assert!(took < 3 * SECOND, "a call of the cold start took {took} µs");
         }
     }
 }
@@ -153,6 +156,7 @@ fn calls_keep_their_rate_and_the_bound_through_the_death_of_an_executor_and_of_a
 fn a_warm_executor_keeps_the_bound_over_hops_of_ten_milliseconds() {
     let mut scene = Scene::new(7 * MILLI, 1);
     scene.run::<3>();
+    assert!(scene.slowest() < 3 * SECOND, "a call of the cold start took {} µs", scene.slowest());
     scene.tally.slowest.set(0);
     scene.tally.counts_from.set(scene.world.now());
     let rates = scene.run::<3>();

@@ -73,6 +73,16 @@ fn a_node_that_was_added_later_is_a_witness_though_all_share_one_key() {
 }
 
 #[test]
+fn one_granted_key_is_not_both_witnesses() {
+    let impostor =
+        Attach { keys: &[&[0, 3], &[1], &[2]], listed: 3, ..Attach::on(&[&[0], &[1], &[2], &[3]]) };
+    let is_believed = impostor.takes_epoch(&[0, 3]);
+    holdfast_known::known_issue("one-key-two-witnesses", "is believed", || {
+        assert!(!is_believed, "the holder of one key is believed");
+    });
+}
+
+#[test]
 fn a_removed_node_cannot_clear_itself_by_claiming_later_news() {
     let removals = |node| if node == 0 { (&[99][..], 20) } else { (&[0][..], 10) };
     assert!(!Attach { removals, ..Attach::on(&[&[0], &[1], &[2]]) }.takes_epoch(&[0, 1, 2]));

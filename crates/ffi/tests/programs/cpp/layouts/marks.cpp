@@ -4,6 +4,7 @@
 //   plant FILE   does that with the layouts that `print` has printed, when it was built with an earlier release's headers
 //   open         opens each root as its own type, and as the harmless variations of it
 //   change       opens each as the second type
+//   unseen       does that for the pairs which C++ cannot tell apart
 //   record       records the layout of each root that asks for it, and prints its name
 #include <fstream>
 #include <holdfast.hpp>
@@ -76,6 +77,11 @@ struct Job {
   long due;
   struct ByDue : std::less<> {};
 };
+struct Code : std::less<int> {};
+struct Partly {
+  long id, from, to;
+  HOLDFAST_FIELDS(Partly, id);
+};
 }  // namespace stored
 
 namespace changed {
@@ -101,6 +107,14 @@ enum class State : char { lost = -1, waiting, loaded, done };
 enum Colour { green, red };
 enum Care { fragile = 1 << 8, upright = 1 << 9, cold = 1 << 10 };
 enum class Right : unsigned long { sell = 1UL << 40 };
+struct Code : std::greater<int> {};
+struct Partly {
+  long id, to, from;
+  HOLDFAST_FIELDS(Partly, id);
+};
+struct dearest {
+  struct Code : std::greater<int> {};
+};
 }  // namespace changed
 
 namespace harmless {
@@ -153,6 +167,11 @@ void pair(const char *name) {
   if (command == "change") expect<Changed>(name, false);
 }
 
+template <class Stored, class Changed>
+void unseen(const char *name) {
+  if (command == "unseen") store<Stored>(name), expect<Changed>(name, false);
+}
+
 void plant(const char *path) {
   std::ifstream file(path);
   for (std::string name, json; file >> name && std::getline(file, json);) {
@@ -194,4 +213,8 @@ int main(int, char **words) {
   pair<stored::Right, changed::Right, unsigned long>("high-flags");
   pair<stored::Lorry, changed::Truck, harmless::Lorry>("list-macro");
   pair<stored::Crew, changed::Crew, harmless::Crew>("reference");
+
+  unseen<set<int, stored::Code>, set<int, changed::Code>>("code");
+  unseen<set<int, stored::Code>, set<int, changed::dearest::Code>>("scope");
+  unseen<stored::Partly, changed::Partly>("unlisted");
 }
