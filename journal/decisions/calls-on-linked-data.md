@@ -76,7 +76,10 @@ The slowest calls there are a sum: their wait at the old executor, a second with
 | after, with hops of 8 to 12 ms | 9,300 | 381 | 2,690 | **4.5** | 3 |
 
 So the rate is 5.3 times what it was, by the medians. But **some calls still starve,** in the two runs from which the host took most, and for longer than before. Their rates fell by a quarter and by half, as if threads were getting stuck one by one.
-That is not traced. We suspect the one decline that is left, of a call that waits half a second for the heap, after which such calls queue on the heap's metadata in their callers. The simulator's workload does not allocate, so it cannot show that.
+
+**They wait for the heap's metadata, in their callers.** `HOLDFAST_LOG_SLOW_MS=3000 taskset -c 0-11 bench/distant --workload queues --calls --seconds 20` showed it again, with a slowest of 65 s. Of the calls that took over 3 s, 3,045 ran in their callers,
+and nearly all their time went on reading five lines of that metadata at one home, 72% of it on one line. Runs on eight cores and on six had eight such calls and one, and a slowest of 6.0 and 4.9 s.
+We suspect that the one decline that is left starts it, of a call that waits half a second for the heap. The simulator's workload does not allocate, so it cannot show this. Allocation must come off the busy path.
 
 ## What is left
 Over hops of 10 ms [a cold executor still misses the 2 s](../bugs/cold-executor-far-away.md). A warm one is bound by latency: a call waits 70 ms for its stamp to be vouched for, and 220 ms for its batch and the one before.
