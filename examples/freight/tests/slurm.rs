@@ -147,7 +147,8 @@ fn the_solver_loses_one_of_four_machines_and_goes_on_in_a_second_job_on_others()
             lab.shell("cat /proc/[0-9]*/cmdline /proc/[0-9]*/environ *.out state/*/*.log m?/*.log || true");
         assert!(seen.contains("HOLDFAST_RANK=3") && !seen.contains(&secret));
 
-        lab.shell("ip link set m3 down; kill -KILL $(ip netns pids m3); rm -rf m3/disk/*");
+        // A process may end by itself between the listing and the signal.
+        lab.shell("ip link set m3 down; kill -KILL $(ip netns pids m3) || true; rm -rf m3/disk/*");
         lab.wait_for_workers(first, 3);
         // Slurm would take five minutes to notice.
         lab.shell("scontrol update NodeName=m3 State=DOWN Reason=dead");
