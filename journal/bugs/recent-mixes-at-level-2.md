@@ -1,12 +1,15 @@
 ---
-status: open
-kind: wrong
-summary: If every node of a cluster that is still at level 2 is put back to a snapshot, a recent section of a program that stays attached can read parts of both pasts.
-workaround: Finish the upgrade, or stop every program before you go back.
-tests: [`go-back-with-warm-cache`](../../testing/cases/cases/go-back-with-warm-cache.py)
+status: fixed
 ---
 # recent-mixes-at-level-2: a recent moment can outlast going back
 
-**How it showed.** The case read `[2, 2, 1, 1]` in one full run of the tests, and passed in two others.
+**How it showed.** The case `go-back-with-warm-cache` read `[2, 2, 1, 1]` in one full run of the tests, and passed in two others.
 
-**Cause.** Not traced. Level 2 [has no timelines](go-back-at-level-2.md), so a program takes a new moment only if it has noticed an outage. We suspect a restart that was too quick for that. No fix was tried.
+**Cause.** Level 2 [has no timelines](go-back-at-level-2.md), so a program [gave up its recent moment](recent-goes-back.md) when the root answered a beat after an outage. But stamps and reads can be answered before that beat is.
+That was found by reading, and fits the failure. Our first guess had been a restart too quick to be noticed.
+
+**Fix.** At level 2 the moment is given up as soon as any link goes down, and again when it comes back. No answer of another past can come before that. At level 3 timelines decide, so it needs no such sign.
+
+**Cost.** Until the upgrade is finished, a recent section needs the root once after each such break.
+
+**Test.** `at_level_2_no_recent_moment_outlasts_a_broken_link` stages the order.

@@ -4,8 +4,6 @@ from cases.earlier_snapshots import PAST, WORDS, go_back, partial, read_in, stag
 from lab import *
 
 TRIES = 2
-KNOWN = ("recent-mixes-at-level-2", "its recent section has read")
-RACE = True
 
 
 def main(turn: int) -> None:

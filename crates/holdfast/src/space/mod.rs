@@ -456,7 +456,7 @@ impl Attachment {
         if self.first_lane.lacks_witness.load(Relaxed) {
             return Error::Unavailable(
                 "one node has answered, and no second has confirmed that its key still counts. Bring a node of another \
-                 machine in reach. If the cluster has shrunk to one machine, use a cluster file that was written since"
+                 machine in reach. If the file's other machines have left the cluster, use a cluster file that was written since"
                     .into(),
             );
         }

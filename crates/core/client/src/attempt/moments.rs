@@ -33,9 +33,8 @@ impl<P: Port> Try<P> {
     #[inline]
     pub fn recent_moment(&self) -> Option<Moment> {
         let (stamp, asked_at) = self.this.slot_map.cache.recent.get()?;
-        let timeline = self.this.caller.timeline;
-        let is_sure = timeline != TimelineId::NONE || asked_at >= self.shared.root_returned_at();
-        is_sure.then_some(Moment { stamp, asked_at, timeline })
+        let moment = Moment { stamp, asked_at, timeline: self.this.caller.timeline };
+        (asked_at > self.shared.last_break_at()).then_some(moment)
     }
 
     /// Takes the try's [moment](Try::moment), and leaves it for later tries. Only one coordinator of a program may do that.

@@ -83,8 +83,6 @@ pub struct Membership {
     beaten_at: Now,
     /// The nodes that have not been heard since their links went down.
     unlinked: BTreeSet<NodeId>,
-    /// All the root's replicas have been among those at once, since a beat was last answered.
-    was_cut_off: bool,
     shared: Arc<Shared>,
 }
 
@@ -128,7 +126,6 @@ impl Membership {
             proved: 0,
             beaten_at: now,
             unlinked: BTreeSet::new(),
-            was_cut_off: false,
             shared,
         }
     }
@@ -433,8 +430,8 @@ impl Membership {
     /// The root has answered a beat, and its view has been taken in.
     pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
         self.shared.note_root_heard(clock.now());
-        if std::mem::take(&mut self.was_cut_off) || clock.since(self.beaten_at) > self.fence_after {
-            self.shared.note_root_returned(clock.now());
+        if clock.since(self.beaten_at) > self.fence_after {
+            self.shared.note_break(clock.now());
         }
         self.beaten_at = clock.now();
         if !std::mem::replace(&mut self.knows_time, true) {
@@ -464,12 +461,15 @@ impl Membership {
     #[inline]
     pub fn hear_node(&mut self, node: NodeId, clock: &Clock) {
         self.heard_any_node_at = clock.now();
-        self.unlinked.remove(&node);
+        if self.unlinked.remove(&node) {
+            self.shared.note_break(clock.now());
+        }
     }
 
-    pub fn lose_link(&mut self, node: NodeId, view: &View) {
-        self.unlinked.insert(node);
-        self.was_cut_off |= view.root.hosts().all(|host| self.unlinked.contains(&host));
+    pub fn lose_link(&mut self, node: NodeId, clock: &Clock) {
+        if self.unlinked.insert(node) {
+            self.shared.note_break(clock.now());
+        }
     }
 
     pub fn follow_root(&mut self, leader: Option<NodeId>, clock: &Clock) {

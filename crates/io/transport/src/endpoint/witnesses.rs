@@ -97,7 +97,7 @@ impl Witnesses {
         let testimony = endpoint.keyring.testimony.as_ref()?;
         let are_apart = |one: NodeId, other: NodeId| {
             one != other
-                && (testimony[&one].key.id != testimony[&other].key.id || self.count_apart(one, other, view))
+                && (testimony[&one].key.id != testimony[&other].key.id || self.count_apart(one, other))
         };
         let accusers = |node: NodeId| {
             let Testimony { key, granted_at, .. } = &testimony[&node];
@@ -130,12 +130,10 @@ impl Witnesses {
         Some(*epoch)
     }
 
-    /// Whether two nodes are two witnesses although they have one key, as a machine's nodes do. Only the view tells where a node is
-    /// that was added since the file was written.
-    fn count_apart(&self, one: NodeId, other: NodeId, view: &View) -> bool {
-        let machine = |node: NodeId| {
-            self.nodes.get(node as usize).or(view.nodes.get(node as usize)).map(NodeInfo::machine)
-        };
+    /// Whether two nodes are two witnesses although they have one key, as a machine's nodes do. Only the file is believed about where
+    /// they are, since the view may be an impostor's.
+    fn count_apart(&self, one: NodeId, other: NodeId) -> bool {
+        let machine = |node: NodeId| self.nodes.get(node as usize).map(NodeInfo::machine);
         self.is_one_machine_enough
             || machine(one).zip(machine(other)).is_some_and(|(one, other)| one != other)
     }

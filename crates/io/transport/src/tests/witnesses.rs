@@ -66,20 +66,25 @@ fn the_second_witness_is_on_another_machine_unless_one_can_serve() {
 }
 
 #[test]
-fn a_node_that_was_added_later_is_a_witness_though_all_share_one_key() {
-    let grown = Attach { keys: &[&[0, 1, 2, 3, 4]], listed: 3, ..Attach::on(&[&[0, 4], &[1], &[2], &[3]]) };
+fn a_node_that_was_added_later_is_a_witness_if_it_has_a_key_of_its_own() {
+    let grown = Attach { listed: 3, ..Attach::on(&[&[0, 4], &[1], &[2], &[3]]) };
     assert!(!grown.takes_epoch(&[0, 4]));
     assert!(grown.takes_epoch(&[0, 3]));
+}
+
+#[test]
+fn listed_machines_are_two_witnesses_though_all_share_one_key() {
+    let grown = Attach { keys: &[&[0, 1, 2, 3, 4]], listed: 3, ..Attach::on(&[&[0, 4], &[1], &[2], &[3]]) };
+    assert!(!grown.takes_epoch(&[0, 4]));
+    assert!(grown.takes_epoch(&[0, 2]));
 }
 
 #[test]
 fn one_granted_key_is_not_both_witnesses() {
     let impostor =
         Attach { keys: &[&[0, 3], &[1], &[2]], listed: 3, ..Attach::on(&[&[0], &[1], &[2], &[3]]) };
-    let is_believed = impostor.takes_epoch(&[0, 3]);
-    holdfast_known::known_issue("one-key-two-witnesses", "is believed", || {
-        assert!(!is_believed, "the holder of one key is believed");
-    });
+    assert!(!impostor.takes_epoch(&[0, 3]));
+    assert!(impostor.takes_epoch(&[0, 3, 1]));
 }
 
 #[test]
