@@ -135,7 +135,8 @@ hf_status hf_root_set_typed(hf_section *section, const char *name, uint64_t tag,
 hf_status hf_root_get_if(hf_section *section, const char *name, uint64_t tag, const char *layout,
                          hf_addr *addr);
 /* Gives a layout to a root that has none. HF_INVALID if the root's tag or layout differs, or if the
- * type does not fit in its block. Beyond that, it takes the caller's word for the type. */
+ * type does not fit in its block. Beyond that, it takes the caller's word for the type.
+ * It also records the fields that the type has named in spare bytes. */
 hf_status hf_root_record_layout(hf_section *section, const char *name, uint64_t tag, const char *layout);
 /* Copies a root's layout as snprintf would. *len is its whole length, or 0 if it has none. */
 hf_status hf_root_get_layout(hf_section *section, const char *name, char *into, size_t capacity,

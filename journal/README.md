@@ -41,6 +41,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [versions](decisions/versions.md): a time for each line, and old versions for readers
 - [serials](decisions/serials.md): telling a collection from whatever has its address later, old ones included
 - [claims](decisions/claims.md): jobs that come back when their worker dies
+- [new-fields](decisions/new-fields.md): a struct gains fields in bytes that it has set aside
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
 - [timelines](decisions/timelines.md): a stamp is no identity, so the root names each past at random

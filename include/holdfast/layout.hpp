@@ -3,6 +3,7 @@
 #ifndef HOLDFAST_LAYOUT_HPP
 #define HOLDFAST_LAYOUT_HPP
 
+#include <array>
 #include <bitset>
 #include <chrono>
 #include <cstdio>
@@ -34,6 +35,17 @@ constexpr std::uint64_t tag(const char *name) {
   for (; *name; ++name) hash = (hash ^ static_cast<unsigned char>(*name)) * 0x100000001b3;
   return hash;
 }
+
+// Bytes that a later build may name, while this one still runs. They are zero in a new value, and a copy carries whatever that
+// build has put there. docs/guides/new-fields.md has the steps.
+template <std::size_t Bytes>
+class Spare {
+  static_assert(Bytes > 0, "leave out a Spare that is used up");
+  std::array<unsigned char, Bytes> bytes_{};
+
+  friend bool operator==(const Spare &one, const Spare &other) { return one.bytes_ == other.bytes_; }
+  friend bool operator!=(const Spare &one, const Spare &other) { return !(one == other); }
+};
 
 namespace detail {
 
@@ -299,6 +311,10 @@ struct Describe<std::unique_ptr<T>> : Describe<std::remove_extent_t<T> *> {};
 template <class T, std::size_t Count>
 struct Describe<std::array<T, Count>> {
   static LayoutText in(LayoutWriter &layout) { return Count == 0 ? layout.opaque<>("std::array") : layout.array<T>(Count); }
+};
+template <std::size_t Bytes>
+struct Describe<Spare<Bytes>> {
+  static LayoutText in(LayoutWriter &layout) { return LayoutWriter::key("name", "Spare") + layout.array<unsigned char>(Bytes); }
 };
 // Seconds must not be read as milliseconds.
 template <class Rep, class Period>

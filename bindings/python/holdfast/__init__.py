@@ -6,7 +6,7 @@ docs/guides/python.md is the guide.
 
 from ._collections import Array, Claim, Map, Queue, ShardedQueue
 from ._containers import Container
-from ._declare import Ptr, f32, f64, i8, i16, i32, i64, i128, u8, u16, u32, u64, u128
+from ._declare import Ptr, Spare, f32, f64, i8, i16, i32, i64, i128, u8, u16, u32, u64, u128
 from ._errors import (
     Conflict,
     Denied,
@@ -25,11 +25,11 @@ from ._layout import Field, Type
 from ._objects import Cell, Opaque, Span, Struct, address, copy, record, type_of
 from ._place import Object
 from ._section import Section
-from ._space import Snapshot, Space, attach
+from ._space import Snapshot, Space, Stats, attach
 
 __all__ = [
     "Array", "Cell", "Claim", "Conflict", "Container", "Denied", "Error", "Expired", "Fenced", "Field", "Forgotten",
     "Invalid", "Lapsed", "Map", "NoSpace", "Object", "Opaque", "OutsideTry", "Ptr", "Queue", "Section", "ShardedQueue",
-    "Snapshot", "Space", "Span", "Struct", "Type", "Unavailable", "Unknown", "address", "attach", "copy", "f32", "f64",
-    "i8", "i16", "i32", "i64", "i128", "record", "type_of", "u8", "u16", "u32", "u64", "u128",
+    "Snapshot", "Space", "Span", "Spare", "Stats", "Struct", "Type", "Unavailable", "Unknown", "address", "attach",
+    "copy", "f32", "f64", "i8", "i16", "i32", "i64", "i128", "record", "type_of", "u8", "u16", "u32", "u64", "u128",
 ]  # fmt: skip

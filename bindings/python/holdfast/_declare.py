@@ -29,11 +29,15 @@ _TEXT = Type("text", 0)
 _HANDLE_BYTES = 32
 
 
-def array_of(element: Type, count: int) -> Type:
+class Spare:
+    """Bytes that a later build may name, declared as `Annotated[Spare, LENGTH]`. See docs/guides/new-fields.md."""
+
+
+def array_of(element: Type, count: int, name: str = "") -> Type:
     count = operator.index(count)
     if count < 0:
         raise ValueError(f"an array cannot have {count} elements")
-    return Type("array", element.size * count, item=element, count=count)
+    return Type("array", element.size * count, name, item=element, count=count)
 
 
 def is_scalar(of: Type) -> bool:
@@ -106,6 +110,8 @@ class _Declarer:
             return note
         if note == "pointer":
             return self.postpone(Type("pointer", 8), get_args(base))
+        if isinstance(note, int) and base is Spare:
+            return array_of(self.value(u8), note, "Spare")
         if isinstance(note, int) and base is bytes:
             return array_of(_CHAR, note)
         if isinstance(note, int) and _shows(base) == "array" and get_args(base):

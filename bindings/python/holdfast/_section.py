@@ -83,7 +83,10 @@ class Section:
         return self.root(name, of)
 
     def record_layout(self, name: str, of: type[Object] | Type) -> None:
-        """Gives a layout to a root that has none. It takes the program's word that these types wrote the data."""
+        """Gives a layout to a root that has none, or records the fields that `of` has named in spare bytes.
+
+        It takes the program's word that these types wrote the data.
+        """
         self._attempt.root_record_layout(_name_bytes(name), declare(of).json)
 
     def forget_layout(self, name: str) -> None:

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType, TracebackType
-from typing import Concatenate, ParamSpec, Self, TypeVar, overload
+from typing import Concatenate, NamedTuple, ParamSpec, Self, TypeVar, overload
 from weakref import WeakSet
 
 from . import _native
@@ -17,6 +17,20 @@ from ._section import Section
 
 P = ParamSpec("P")
 R = TypeVar("R")
+
+
+class Stats(NamedTuple):
+    """The counts that `Space.stats` gives."""
+
+    sections: int
+    tries: int
+    #: Waits for the cluster: fetches, timestamps and commits.
+    round_trips: int
+    #: Lines that tries took from the cache.
+    cache_hits: int
+    #: Lines that they fetched from their homes.
+    cache_misses: int
+    fences: int
 
 
 class _Blocks(threading.local):
@@ -97,6 +111,10 @@ class Space:
     @timeout.setter
     def timeout(self, seconds: float) -> None:
         self._native.set_timeout(seconds)
+
+    def stats(self) -> Stats:
+        """What this process has done since it attached. A try is counted when it ends."""
+        return Stats(*self._native.stats())
 
     def run(self, body: Callable[Concatenate[Section, P], R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """Calls `body(section, ...)` and commits, retrying after conflicts, so that a return means exactly once.

@@ -53,6 +53,12 @@ impl Space {
         Ok(())
     }
 
+    /// In the order of the fields of Python's `Stats`.
+    fn stats(&self) -> PyResult<[u64; 6]> {
+        let it = self.open()?.stats();
+        Ok([it.sections, it.tries, it.round_trips, it.cache_hits, it.cache_misses, it.fences])
+    }
+
     fn begin(&self, read_only: bool) -> PyResult<Try> {
         let space = self.open()?;
         Ok(Try::new(if read_only { space.begin_read_only_async() } else { space.begin_async() }))

@@ -328,3 +328,13 @@ def test_a_slow_section_is_listed_by_its_name(cluster, space, name):
         return '"dawdle\\n"' in cluster.run("holdfast", "conflicts", "--cluster", cluster.file)
 
     wait_until(is_listed)
+
+
+def test_stats_count_sections_and_their_round_trips(space, name):
+    before = space.stats()
+    space.run(lambda section: section.set_root(name, None))
+    after = space.stats()
+    assert after.sections == before.sections + 1
+    assert after.tries > before.tries
+    assert after.round_trips > before.round_trips
+    assert after.cache_hits + after.cache_misses > before.cache_hits + before.cache_misses

@@ -59,7 +59,7 @@ pub use options::{ClaimBound, Direct, Options};
 #[doc(hidden)]
 pub use space::refuse_in_body;
 pub use space::{Snapshot, Space};
-pub use typed::{Plain, Ptr, RootType, fingerprint, is_gapless, layout};
+pub use typed::{Plain, Ptr, RootType, Spare, fingerprint, is_gapless, layout};
 pub use wait::block_on;
 
 /// Makes the thread-local variables that sections use. The C library takes from `malloc` for each that has a destructor.

@@ -83,6 +83,12 @@ fn the_guide_to_claims() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guide_to_new_fields() {
+    follow("docs/guides/new-fields.md", &[]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("examples/migrate/README.md", &["migrate"]);
 }

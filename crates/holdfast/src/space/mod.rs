@@ -322,7 +322,16 @@ impl Space {
         self.begin_read_only()?.run(body)
     }
 
-    /// [`Space::run`] as a future, for any runtime.
+    /// [`Space::run`] as a future, for any runtime. It is `Send` if the body is an `async move` closure that owns only `Send` values.
+    ///
+    /// ```
+    /// # use holdfast::{Result, Space, collections::Map};
+    /// fn spawn(task: impl Future<Output = Result<Option<u64>>> + Send + 'static) {}
+    ///
+    /// fn insert_later(space: Space, map: Map<u64, u64>, key: u64) {
+    ///     spawn(async move { space.run_async(async move |section| map.insert_async(section, &key, &7).await).await });
+    /// }
+    /// ```
     pub async fn run_async<T, E: From<Error>>(
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,

@@ -7,6 +7,7 @@ pub mod layout;
 mod plain;
 mod ptr;
 mod roots;
+mod spare;
 mod specimens;
 
 use holdfast_wire::space::LINE_BYTES;
@@ -15,6 +16,7 @@ use crate::{Addr, AsyncSection, Result, Section, block_on};
 pub use plain::{Plain, fingerprint, is_gapless};
 pub use ptr::Ptr;
 pub use roots::RootType;
+pub use spare::Spare;
 
 impl Section {
     /// A copy of the value.

@@ -26,15 +26,33 @@ pub struct RootType<'a> {
     pub layout: &'a [u8],
 }
 
-/// Kept for each thread, since a lock could be held across a fork.
-fn json_of<T: Plain>() -> Arc<[u8]> {
-    thread_local! {
-        static KNOWN: RefCell<FxHashMap<TypeId, Arc<[u8]>>> = RefCell::default();
+/// What a Rust type's [`RootType`] borrows from.
+#[derive(Clone)]
+struct Described {
+    tag: u64,
+    json: Arc<[u8]>,
+}
+
+impl Described {
+    /// Kept for each thread, since a lock could be held across a fork.
+    fn of<T: Plain>() -> Described {
+        thread_local! {
+            static KNOWN: RefCell<FxHashMap<TypeId, Described>> = RefCell::default();
+        }
+        let make = || {
+            let layout = Layout::of::<T>();
+            // A shape changes with each new field.
+            let tag = if layout.has_spare() { 0 } else { T::SHAPE };
+            Described { tag, json: layout.to_json().as_bytes().into() }
+        };
+        let known =
+            KNOWN.try_with(|known| known.borrow_mut().entry(TypeId::of::<T>()).or_insert_with(make).clone());
+        known.unwrap_or_else(|_| make())
     }
-    let make = || Arc::from(Layout::of::<T>().to_json().as_bytes());
-    let known =
-        KNOWN.try_with(|known| known.borrow_mut().entry(TypeId::of::<T>()).or_insert_with(make).clone());
-    known.unwrap_or_else(|_| make())
+
+    fn root_type(&self) -> RootType<'_> {
+        RootType { tag: self.tag, layout: &self.json }
+    }
 }
 
 /// Neither is it guessed nor does opening record it, since the first program to come may be one whose types have changed.
@@ -82,6 +100,8 @@ impl Section {
 
     /// Gives `T`'s layout to a root that has none, because C or release 0.1.0 set it. `T` must agree with any tag or layout
     /// that the root has, and fit in its block. Beyond that, it takes the program's word that these are the types that wrote the data.
+    ///
+    /// It also records the fields that `T` has named in [spare](crate::Spare) bytes. To repeat it does no harm.
     pub fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
         block_on(self.as_async().record_layout::<T>(name))
     }
@@ -101,22 +121,19 @@ impl Section {
 impl AsyncSection {
     /// None if the name is not set. Fails if it was set as another type.
     pub async fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
-        let addr =
-            self.root_get_typed(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await?;
+        let addr = self.root_get_typed(name.as_bytes(), Described::of::<T>().root_type()).await?;
         Ok(Ptr::at(addr).non_null())
     }
 
     /// None if the name is not set, or was set as another type.
     pub async fn root_if<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
-        let addr =
-            self.root_get_if(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await?;
+        let addr = self.root_get_if(name.as_bytes(), Described::of::<T>().root_type()).await?;
         Ok(Ptr::at(addr).non_null())
     }
 
     /// Stores the pointer under a name, with `T`'s layout, so that asking for another type fails.
     pub async fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
-        self.root_set_typed(name.as_bytes(), ptr.addr(), RootType { tag: T::SHAPE, layout: &json_of::<T>() })
-            .await
+        self.root_set_typed(name.as_bytes(), ptr.addr(), Described::of::<T>().root_type()).await
     }
 
     /// The root of this name. If there is none, `make` gives the value, which is allocated and named in this
@@ -136,7 +153,7 @@ impl AsyncSection {
 
     /// Gives `T`'s layout to a root, unless that shows another type.
     pub async fn record_layout<T: Plain>(&mut self, name: &str) -> Result<()> {
-        self.root_record_layout(name.as_bytes(), RootType { tag: T::SHAPE, layout: &json_of::<T>() }).await
+        self.root_record_layout(name.as_bytes(), Described::of::<T>().root_type()).await
     }
 
     /// Takes a root's layout away.
@@ -165,6 +182,7 @@ impl AsyncSection {
         let compared = section.compare_root(name, root, wanted).await?;
         if compared.is_ok() {
             section.require_stored_names(name, stored).await?;
+            section.require_recorded(name, stored, wanted.layout).await?;
         }
         Ok(compared)
     }
@@ -215,7 +233,7 @@ impl AsyncSection {
             (to.tag, None)
         } else if old.layout.is_some() && section.layout_difference(name, old, to.layout).await?.is_none() {
             // A program that has no tag, as Python never does, says nothing against the stored one.
-            (if to.tag == 0 { old.tag } else { to.tag }, section.add_marks(name, old, to.layout).await?)
+            (if to.tag == 0 { old.tag } else { to.tag }, section.add_news(name, old, to.layout).await?)
         } else {
             (to.tag, Some(section.store_layout(name, to.layout).await?))
         };
@@ -232,7 +250,25 @@ impl AsyncSection {
         {
             return Err(section.refuse_by_reads(error).await);
         }
-        section.root_set_layout(name, Some(of.layout)).await
+        let mut has_spare = section.parse_layout(of.layout)?.has_spare();
+        if let Some(stored) = root.layout {
+            let stored = section.require_layout(name, stored).await?;
+            has_spare |= section.parse_layout(&stored)?.has_spare();
+        }
+        if !has_spare {
+            return section.root_set_layout(name, Some(of.layout)).await;
+        }
+        // A build that records at each start may be the first to run.
+        if root.addr == 0 {
+            return Ok(());
+        }
+        // Other builds' fields must stay on record.
+        let layout = match section.add_news(name, root, of.layout).await? {
+            Some(layout) => layout,
+            None => section.store_layout(name, of.layout).await?,
+        };
+        let tag = if root.layout.is_some() { root.tag } else { of.tag };
+        section.replace_root(name, root, RootValue { tag, layout: Some(layout), ..root }).await
     }
 
     /// A root's layout as it is stored.
@@ -302,6 +338,27 @@ impl AsyncSection {
         Err(self.refuse_by_reads(error).await)
     }
 
+    /// Fails if this program has named bytes that the root still sets aside, since another build could name them otherwise.
+    /// Opening does not record them, for it may be read-only, or be undone while the program keeps the pointer.
+    async fn require_recorded(&mut self, name: &[u8], stored: StoredLayout, json: &[u8]) -> Result<()> {
+        let pair = xxh3_64_with_seed(json, !stored.hash);
+        if self.agreements().contains(pair) || xxh3_64(json) == stored.hash {
+            return Ok(());
+        }
+        let stored = self.require_layout(name, stored).await?;
+        let ours = self.parse_layout(json)?;
+        let Some(owner) = ours.unrecorded_in(&self.parse_layout(&stored)?) else {
+            self.agreements().insert(pair);
+            return Ok(());
+        };
+        let error = Error::Invalid(format!(
+            "{owner} uses bytes that the root \"{}\" still sets aside: call record_layout for it first, so that no other \
+             build gives them another meaning. See docs/guides/new-fields.md",
+            String::from_utf8_lossy(name)
+        ));
+        Err(self.refuse_by_reads(error).await)
+    }
+
     /// A layout that has none is remembered by its hash.
     fn doubt_of(&mut self, json: &[u8]) -> Result<Option<String>> {
         let hash = xxh3_64(json);
@@ -315,13 +372,13 @@ impl AsyncSection {
         Ok(doubt)
     }
 
-    /// The root's layout, with any tags and marks that only `json` has. The two must agree.
-    async fn add_marks(&mut self, name: &[u8], root: RootValue, json: &[u8]) -> Result<Option<StoredLayout>> {
+    /// The root's layout, with any tags, marks and new fields that only `json` has. The two must agree.
+    async fn add_news(&mut self, name: &[u8], root: RootValue, json: &[u8]) -> Result<Option<StoredLayout>> {
         let Some(stored) = root.layout.filter(|stored| stored.hash != xxh3_64(json)) else {
             return Ok(root.layout);
         };
         let stored = self.require_layout(name, stored).await?;
-        match self.parse_layout(&stored)?.with_marks_of(&self.parse_layout(json)?) {
+        match self.parse_layout(&stored)?.with_news_of(&self.parse_layout(json)?) {
             Some(merged) => self.store_layout(name, merged.to_json().as_bytes()).await.map(Some),
             None => Ok(root.layout),
         }

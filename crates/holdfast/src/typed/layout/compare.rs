@@ -8,21 +8,28 @@ use std::mem::discriminant;
 
 use rustc_hash::FxHashSet;
 
+use super::spare::sides;
 use super::{Field, Kind, Layout, Type, TypeIndex};
 
 impl Layout {
     /// The first difference between this program's layout and a stored one, in words. None if they agree.
     pub fn difference_from(&self, stored: &Layout) -> Option<String> {
-        self.difference_between(Layout::ROOT, stored, Layout::ROOT)
+        self.compare(Layout::ROOT, stored, Layout::ROOT).err()
     }
 
-    /// The same from any type of each.
-    pub(super) fn difference_between(
+    /// Of two layouts that agree: the first struct in which this program uses bytes that the stored one still sets aside.
+    pub(crate) fn unrecorded_in(&self, stored: &Layout) -> Option<&str> {
+        self.compare(Layout::ROOT, stored, Layout::ROOT).ok()?
+    }
+
+    /// Both of those, from any type of each. The error is the difference.
+    pub(super) fn compare(
         &self,
         start: TypeIndex,
         stored: &Layout,
         stored_start: TypeIndex,
-    ) -> Option<String> {
+    ) -> Result<Option<&str>, String> {
+        let mut unrecorded = None;
         let comparison = Comparison { ours: self, stored };
         let mut seen = FxHashSet::default();
         let root = Pair { ours: start, stored: stored_start };
@@ -39,21 +46,28 @@ impl Layout {
             }
             let (ours, theirs) = (&self[pair.ours], &stored[pair.stored]);
             if !comparison.are_of_one_sort(ours, theirs) {
-                return Some(contrast(
+                return Err(contrast(
                     &format!("{} is", place.what),
                     self.spell(place.types.ours),
                     stored.spell(place.types.stored),
                 ));
             }
             if let Some(difference) = between_marks(&self.spell(pair.ours), &place.what, ours, theirs) {
-                return Some(difference);
+                return Err(difference);
             }
             if let (Kind::Struct { fields }, Kind::Struct { fields: stored_fields }) =
                 (&ours.kind, &theirs.kind)
             {
-                let difference = comparison.between_lists(&ours.name, fields, stored_fields);
-                if difference.is_some() {
-                    return difference;
+                let [side, stored_side] = sides((self, fields), (stored, stored_fields));
+                let (fields, stored_fields) = (&side.common, &stored_side.common);
+                let difference = (comparison.between_lists(&ours.name, fields, stored_fields))
+                    .or_else(|| find_unfit(self, &ours.name, &side.added))
+                    .or_else(|| find_unfit(stored, &ours.name, &stored_side.added));
+                if let Some(difference) = difference {
+                    return Err(difference);
+                }
+                if side.spare_with(&stored_side) != stored_side.spare {
+                    unrecorded.get_or_insert(ours.name.as_str());
                 }
                 for (nth, (field, stored_field)) in fields.iter().zip(stored_fields).enumerate() {
                     let what =
@@ -84,7 +98,7 @@ impl Layout {
                 moved.get_or_insert(contrast(&what, format!("{} bytes", ours.size), theirs.size.to_string()));
             }
         }
-        moved
+        moved.map_or(Ok(unrecorded), Err)
     }
 }
 
@@ -166,6 +180,13 @@ impl Comparison<'_> {
             contrast(&format!("{owner} has the fields"), list(self.ours, ours), list(self.stored, stored))
         })
     }
+}
+
+fn find_unfit(layout: &Layout, owner: &str, added: &[Field]) -> Option<String> {
+    let unfit = layout.spell(added.iter().find_map(|field| layout.unfit_for_spare(field.of))?);
+    Some(format!(
+        "{owner} has a {unfit} in bytes that another build sets aside. Zeros are no such value, so put it behind a pointer"
+    ))
 }
 
 /// What only one side knows is no difference.

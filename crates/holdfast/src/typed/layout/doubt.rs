@@ -19,6 +19,10 @@ impl Layout {
 
     fn look_alike(&self, one: &Field, other: &Field) -> bool {
         let width = |field: &Field| (self[field.of].size, field.bits.map(|bits| bits.count));
-        width(one) == width(other) && self.difference_between(one.of, self, other.of).is_none()
+        let is_spare = |field: &Field| self[field.of].is_spare();
+        !is_spare(one)
+            && !is_spare(other)
+            && width(one) == width(other)
+            && self.compare(one.of, self, other.of).is_ok()
     }
 }

@@ -21,6 +21,7 @@ mod builder;
 mod compare;
 mod doubt;
 mod merge;
+mod spare;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,8 @@ use crate::{Error, Plain, Result};
 pub use builder::Builder;
 
 const VERSION: u32 = 1;
+/// The name of an array of bytes that are set aside.
+pub(crate) const SPARE: &str = "Spare";
 const HANDLE_BYTES: u64 = 32;
 /// The longest that a layout's JSON may be.
 pub const MAX_LAYOUT_BYTES: usize = 1 << 20;
@@ -48,7 +51,7 @@ pub struct Layout {
 /// One type of a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Type {
-    /// Without its module, namespace or arguments. Empty for pointers, arrays, and numbers but `long double`.
+    /// Without its module, namespace or arguments. Empty for pointers, for arrays but `Spare`, and for numbers but `long double`.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub name: String,
     /// In bytes, with any padding.
@@ -174,6 +177,12 @@ impl Type {
     }
 }
 
+impl Field {
+    fn place(&self) -> (u64, Option<u8>) {
+        (self.offset, self.bits.map(|bits| bits.first))
+    }
+}
+
 impl Kind {
     /// All the types that it refers to.
     fn links(&self) -> Vec<TypeIndex> {
@@ -227,7 +236,7 @@ impl Layout {
         for each in &mut types {
             if let Kind::Struct { fields } = &mut each.kind {
                 forget_shifted_names(fields);
-                fields.sort_by_key(|field| (field.offset, field.bits.map(|bits| bits.first)));
+                fields.sort_by_key(Field::place);
             }
         }
         let layout = Layout { types };
@@ -268,6 +277,7 @@ impl Layout {
             Kind::Char => "char".into(),
             Kind::Text => "str".into(),
             Kind::Pointer { to } => format!("Ptr<{}>", to.map_or("void".into(), spell)),
+            Kind::Array { .. } if self[index].is_spare() => format!("{SPARE}<{size}>"),
             Kind::Array { of, count } => format!("[{}; {count}]", spell(*of)),
             _ if kind.targets().is_empty() => name.clone(),
             _ => format!("{name}<{}>", kind.targets().into_iter().map(spell).collect::<Vec<_>>().join(", ")),

@@ -131,7 +131,7 @@ fn the_cursor_of_cpp_is_that_of_rust() {
     assert_eq!((cpp.difference_from(&rust), rust.difference_from(&cpp)), (None, None));
     for (stored, mut tagged) in [(&cpp, rust.clone()), (&rust, cpp.clone())] {
         tagged.types[0].tag = Some(1);
-        let merged = stored.with_marks_of(&tagged).unwrap();
+        let merged = stored.with_news_of(&tagged).unwrap();
         assert_eq!(merged.to_json().replace(r#""tag":1,"#, ""), stored.to_json());
     }
     assert!(cpp.to_json().contains("place"), "release 0.2.0 needs the wrapping");
@@ -142,10 +142,10 @@ fn a_root_that_is_set_again_has_the_enumerators_of_its_last_program() {
     let with =
         |list: &str| parse(&format!("{{'kind': 'signed', 'size': 4, 'enumerators': '{list}'}}")).unwrap();
     let renamed = with("queued=0 done=1 paid=2");
-    let merged = with("waiting=0 done=1").with_marks_of(&renamed).unwrap();
+    let merged = with("waiting=0 done=1").with_news_of(&renamed).unwrap();
     assert!(with("queued=0 done=1 paid=3").difference_from(&merged).unwrap().contains("`paid` is 3"));
     assert_eq!(with("queued=0 done=1 paid=2 waiting=3").difference_from(&merged), None);
-    assert!(merged.with_marks_of(&renamed).is_none() && merged.with_marks_of(&Layout::of::<i32>()).is_none());
+    assert!(merged.with_news_of(&renamed).is_none() && merged.with_news_of(&Layout::of::<i32>()).is_none());
 }
 
 #[test]

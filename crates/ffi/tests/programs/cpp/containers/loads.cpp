@@ -88,11 +88,7 @@ static void small_loads() {
   }));
 }
 
-static std::uint64_t round_trips() {
-  hf_statistics stats;
-  OK(hf_stats(ours().handle(), &stats, sizeof stats));
-  return stats.round_trips;
-}
+static std::uint64_t round_trips() { return ours().stats().round_trips; }
 
 static void snapshots() {
   Shared<long> number;

@@ -1,0 +1,83 @@
+//! Two builds' views of a struct in which one has named bytes that the other sets aside.
+
+use std::ops::Range;
+
+use super::{Field, Kind, Layout, SPARE, Type, TypeIndex};
+
+impl Type {
+    /// Whether it stands for bytes that are [set aside](crate::Spare).
+    pub fn is_spare(&self) -> bool {
+        self.name == SPARE && matches!(self.kind, Kind::Array { .. })
+    }
+}
+
+impl Layout {
+    pub(crate) fn has_spare(&self) -> bool {
+        self.types.iter().any(Type::is_spare)
+    }
+
+    /// The first class or handle within a type's own bytes. Those need their constructor, so zeros are no value of theirs.
+    pub(super) fn unfit_for_spare(&self, index: TypeIndex) -> Option<TypeIndex> {
+        let mut unseen = vec![true; self.types.len()];
+        let mut parts = vec![index];
+        while let Some(part) = parts.pop() {
+            match &self[part].kind {
+                Kind::Opaque { .. } | Kind::Collection { .. } => return Some(part),
+                kind if std::mem::take(&mut unseen[part]) => parts.extend(kind.parts()),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    fn bytes_of(&self, field: &Field) -> Range<u64> {
+        field.offset..field.offset + self.len_of(field)
+    }
+
+    /// In order, with neighbours joined.
+    fn spare_among(&self, fields: &[Field]) -> Vec<Range<u64>> {
+        let mut spare = Vec::<Range<u64>>::new();
+        for bytes in fields.iter().filter(|field| self[field.of].is_spare()).map(|it| self.bytes_of(it)) {
+            match spare.last_mut() {
+                Some(last) if bytes.start <= last.end => last.end = last.end.max(bytes.end),
+                _ => spare.extend(Some(bytes).filter(|bytes| !bytes.is_empty())),
+            }
+        }
+        spare
+    }
+}
+
+/// One build's fields, as they lie against the other's.
+pub(super) struct Side {
+    /// Those that the other must have too.
+    pub common: Vec<Field>,
+    /// Those that lie in bytes which only the other sets aside.
+    pub added: Vec<Field>,
+    pub spare: Vec<Range<u64>>,
+}
+
+/// Each struct is given as its layout and its fields.
+pub(super) fn sides(one: (&Layout, &[Field]), other: (&Layout, &[Field])) -> [Side; 2] {
+    let covers = |spare: &[Range<u64>], bytes: &Range<u64>| {
+        !bytes.is_empty() && spare.iter().any(|it| it.start <= bytes.start && bytes.end <= it.end)
+    };
+    [(one, other), (other, one)].map(|((layout, fields), (their_layout, their_fields))| {
+        let (spare, their_spare) = (layout.spare_among(fields), their_layout.spare_among(their_fields));
+        let named = fields.iter().filter(|field| !layout[field.of].is_spare()).cloned();
+        let (added, common) = named.partition(|field| {
+            let bytes = layout.bytes_of(field);
+            // In a union, a field may lie over its own build's spare bytes.
+            covers(&their_spare, &bytes) && !covers(&spare, &bytes)
+        });
+        Side { common, added, spare }
+    })
+}
+
+impl Side {
+    /// The bytes that both set aside. A build's padding is not among them, since its copies need not keep that.
+    pub fn spare_with(&self, other: &Side) -> Vec<Range<u64>> {
+        let pairs = self.spare.iter().flat_map(|one| other.spare.iter().map(move |other| (one, other)));
+        let overlaps = pairs.map(|(one, other)| one.start.max(other.start)..one.end.min(other.end));
+        overlaps.filter(|bytes| !bytes.is_empty()).collect()
+    }
+}

@@ -1,0 +1,188 @@
+//! Builds that know different fields of one struct, side by side on a real cluster.
+
+use std::collections::VecDeque;
+use std::thread;
+
+use holdfast::collections::Queue;
+use holdfast::{Plain, Ptr, Result, Section, Space, Spare};
+use holdfast_testbed::Cluster;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// A build whose `Job` has these fields. The root holds some in place, and leads to others.
+macro_rules! build {
+    ($name:ident { $($fields:tt)* }) => {
+        mod $name {
+            #[allow(unused_imports)]
+            use super::*;
+            holdfast::plain! {
+                pub struct Job { $($fields)* }
+                pub struct Shop { pub jobs: [Job; 4], pub waiting: Queue<Job> }
+            }
+        }
+    };
+}
+build!(first { pub id: u64, pub spare: Spare<32> });
+build!(with_cost { pub id: u64, pub cost: u64, pub spare: Spare<24> });
+build!(with_rest { pub id: u64, pub spare: Spare<8>, pub rest: [u64; 3] });
+build!(with_all { pub id: u64, pub cost: u64, pub rest: [u64; 3] });
+build!(with_price { pub id: u64, pub price: u64, pub spare: Spare<24> });
+build!(with_float { pub id: u64, pub cost: f64, pub spare: Spare<24> });
+build!(longer { pub id: u64, pub cost: u64, pub spare: Spare<32> });
+build!(moved { pub cost: u64, pub id: u64, pub spare: Spare<24> });
+build!(with_queue { pub id: u64, pub more: Queue<u8> });
+build!(with_link { pub id: u64, pub spare: Spare<24>, pub next: Ptr<[Job; 2]> });
+build!(with_other_link { pub id: u64, pub spare: Spare<24>, pub next: Ptr<[Job; 3]> });
+
+fn start(nodes: u32) -> (Cluster, Space) {
+    let cluster = Cluster::start(nodes, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    let make = |section: &mut Section| {
+        Ok(first::Shop {
+            jobs: [first::Job { id: 0, spare: Spare::ZERO }; 4],
+            waiting: Queue::create(section)?,
+        })
+    };
+    space.run(|section| section.root_or_create("shop", make)).unwrap();
+    (cluster, space)
+}
+
+fn open<T: Plain>(space: &Space) -> Result<Ptr<T>> {
+    space.run_read_only(|section| {
+        section.root_if("shop")?.map_or_else(|| Ok(section.root("shop")?.unwrap()), Ok)
+    })
+}
+
+fn record<T: Plain>(space: &Space) -> Result<()> {
+    space.run(|section| section.record_layout::<T>("shop"))
+}
+
+#[track_caller]
+fn assert_refused<T: Plain>(space: &Space, words: &str) {
+    let before = space.run_read_only(|section| section.root_layout("shop"));
+    for error in [open::<T>(space).unwrap_err(), record::<T>(space).unwrap_err()] {
+        assert!(error.to_string().contains(words), "{error}");
+    }
+    assert_eq!(space.run_read_only(|section| section.root_layout("shop")), before);
+}
+
+#[test]
+fn a_new_field_is_recorded_first_and_then_keeps_its_meaning() {
+    let (_cluster, space) = start(1);
+    assert!(open::<with_cost::Shop>(&space).unwrap_err().to_string().contains("call record_layout"));
+    assert_refused::<longer::Shop>(&space, "is at byte 192 in this program");
+    assert_refused::<moved::Shop>(&space, "`id`");
+    assert_refused::<with_queue::Shop>(&space, "behind a pointer");
+
+    record::<with_cost::Shop>(&space).unwrap();
+    // Neither of an old build's ways to store its layout drops the field.
+    let shop = open::<first::Shop>(&space).unwrap();
+    record::<first::Shop>(&space).unwrap();
+    space.run(|section| section.set_root("shop", shop)).unwrap();
+    assert_eq!(open::<with_cost::Shop>(&space).unwrap().addr(), shop.addr());
+    assert_refused::<with_price::Shop>(&space, "`price` in this program, but `cost` in the space");
+    assert_refused::<with_float::Shop>(&space, "f64 in this program, but u64");
+
+    space.run(|section| section.record_layout::<with_cost::Shop>("unset")).unwrap();
+    assert_eq!(space.run_read_only(|section| section.root_layout("unset")), Ok(None));
+
+    record::<with_link::Shop>(&space).unwrap();
+    assert_refused::<with_other_link::Shop>(&space, "; 3]");
+    assert_refused::<with_rest::Shop>(&space, "`rest`");
+    open::<with_cost::Shop>(&space).unwrap();
+    open::<with_link::Shop>(&space).unwrap();
+}
+
+#[test]
+fn an_old_build_opens_what_a_new_one_has_made() {
+    let (_cluster, space) = start(1);
+    let remake = |section: &mut Section| {
+        let jobs = [with_all::Job { id: 1, cost: 2, rest: [3; 3] }; 4];
+        let shop = with_all::Shop { jobs, waiting: Queue::create(section)? };
+        let shop = section.create(&shop)?;
+        section.root_set("shop", holdfast::Addr::NULL)?;
+        section.set_root("shop", shop)
+    };
+    space.run(remake).unwrap();
+    let shop = open::<with_cost::Shop>(&space).unwrap();
+    assert_eq!(space.run_read_only(|section| section.load(shop)).unwrap().jobs[3].cost, 2);
+    open::<first::Shop>(&space).unwrap();
+}
+
+/// What one build does to the shop, which the model does to whole jobs.
+#[derive(Clone, Copy)]
+enum Step {
+    Swap(usize, usize),
+    /// The job goes through the queue, and the one before it there takes its place.
+    Queue(usize),
+    Replace(usize),
+    Change(usize, u64),
+}
+
+macro_rules! take {
+    ($build:ident, $space:expr, $step:expr, |$job:ident, $value:ident| $change:expr) => {{
+        let root = open::<$build::Shop>($space).unwrap();
+        let body = |section: &mut Section| {
+            let mut shop = section.load(root)?;
+            match $step {
+                Step::Swap(one, other) => shop.jobs.swap(one, other),
+                Step::Queue(nth) => {
+                    shop.waiting.push(section, 0, &shop.jobs[nth])?;
+                    shop.jobs[nth] = shop.waiting.pop(section)?.unwrap().1;
+                }
+                Step::Replace(nth) => shop.jobs[nth] = holdfast::bytemuck::Zeroable::zeroed(),
+                Step::Change(nth, $value) => {
+                    let $job = &mut shop.jobs[nth];
+                    $change;
+                }
+            }
+            section.store(root, &shop)
+        };
+        $space.run(body).unwrap();
+    }};
+}
+
+#[test]
+fn four_builds_keep_each_others_fields_while_nodes_die() {
+    let (mut cluster, space) = start(3);
+    thread::scope(|scope| {
+        scope.spawn(|| record::<with_cost::Shop>(&space).unwrap());
+        record::<with_rest::Shop>(&space).unwrap();
+    });
+    let root = open::<with_all::Shop>(&space).unwrap();
+    let seed = with_all::Job { id: 9, cost: 8, rest: [7; 3] };
+    space.run(|section| section.load(root)?.waiting.push(section, 0, &seed)).unwrap();
+    let (mut model, mut waiting) = ([[0_u64; 5]; 4], VecDeque::from([[9, 8, 7, 7, 7]]));
+    let mut random = StdRng::seed_from_u64(1);
+    for nth_step in 0..600 {
+        if nth_step % 200 == 100 {
+            cluster.kill(nth_step / 200);
+            cluster.start_node(nth_step / 200);
+        }
+        let (nth, value) = (random.random_range(0..4), random.random());
+        let step = match random.random_range(0..10) {
+            0..2 => Step::Swap(nth, random.random_range(0..4)),
+            2..4 => Step::Queue(nth),
+            4 => Step::Replace(nth),
+            _ => Step::Change(nth, value),
+        };
+        let word = random.random_range(0..4);
+        match word {
+            0 => take!(first, &space, step, |job, value| job.id = value),
+            1 => take!(with_cost, &space, step, |job, value| job.cost = value),
+            2 => take!(with_rest, &space, step, |job, value| job.rest[0] = value),
+            _ => take!(with_all, &space, step, |job, value| job.rest[1] = value),
+        }
+        match step {
+            Step::Swap(one, other) => model.swap(one, other),
+            Step::Queue(nth) => {
+                waiting.push_back(model[nth]);
+                model[nth] = waiting.pop_front().unwrap();
+            }
+            Step::Replace(nth) => model[nth] = [0; 5],
+            Step::Change(nth, value) => model[nth][word] = value,
+        }
+        let jobs = space.run_read_only(|section| section.load(root)).unwrap().jobs;
+        assert_eq!(holdfast::bytemuck::cast::<_, [[u64; 5]; 4]>(jobs), model, "step {nth_step}");
+    }
+}
