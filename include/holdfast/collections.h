@@ -117,7 +117,7 @@ hf_status hf_queue_claim(hf_section *section, const hf_collection *queue, uint32
 hf_status hf_queue_complete(hf_section *section, const hf_collection *queue, const hf_claim *claim);
 /* Ends the claim, and puts its entry back. It is refused likewise. */
 hf_status hf_queue_release(hf_section *section, const hf_collection *queue, const hf_claim *claim);
-/* Is refused likewise, and otherwise leaves the claim as it is. So a claim can serve as a lock. */
+/* Is refused likewise, and otherwise leaves the claim as it is. */
 hf_status hf_queue_validate(hf_section *section, const hf_collection *queue, const hf_claim *claim);
 /* The entries that are under a claim, in no particular order. */
 hf_status hf_queue_claimed(hf_section *section, const hf_collection *queue, size_t value_len,

@@ -78,6 +78,14 @@ struct Claim {
 
 namespace detail {
 
+// A limit that is already past must not turn into 0, which is none.
+inline uint32_t to_limit_ms(Wait limit) { return limit == Wait::zero() ? 0 : std::max<uint32_t>(to_ms(limit), 1); }
+
+template <class Function, class In, class... More>
+void use_claim(Function* function, In& in, Mode mode, hf_collection handle, hf_claim ticket, More... more) {
+  operate(in, mode, [=](hf_section* section) { return function(section, &handle, &ticket, more...); });
+}
+
 // What both queues do. Lower priorities leave first.
 template <class T>
 class QueueBase {
@@ -126,8 +134,7 @@ class QueueBase {
   std::optional<Claim<T>> claim(In&& in, Wait wait = {}, Wait time_limit = {}) const {
     Claim<T> job;
     bool found = false;
-    // A limit that is already past must not turn into 0, which is none.
-    const uint32_t limit_ms = time_limit == Wait::zero() ? 0 : std::max<uint32_t>(to_ms(time_limit), 1);
+    const uint32_t limit_ms = to_limit_ms(time_limit);
     operate(in, Mode::writing, [&, queue = handle_, ms = to_ms(wait), limit_ms](hf_section* section) {
       return hf_queue_claim(section, &queue, ms, limit_ms, &job.ticket, &job.priority, &job.value, sizeof(T), &found);
     }, &found);
@@ -137,13 +144,13 @@ class QueueBase {
   // Ends the claim for good. Call it in the section that saves the job's result. If the claim has ended already,
   // the section throws Lapsed and saves nothing, so each job is completed once.
   template <class In>
-  void complete(In&& in, const Claim<T>& job) const { use(hf_queue_complete, in, Mode::writing, job); }
+  void complete(In&& in, const Claim<T>& job) const { use_claim(hf_queue_complete, in, Mode::writing, handle_, job.ticket); }
   // Ends the claim, and puts its entry back. It is refused likewise.
   template <class In>
-  void release(In&& in, const Claim<T>& job) const { use(hf_queue_release, in, Mode::writing, job); }
-  // Is refused likewise, and otherwise leaves the claim as it is. So a claim can serve as a lock.
+  void release(In&& in, const Claim<T>& job) const { use_claim(hf_queue_release, in, Mode::writing, handle_, job.ticket); }
+  // Is refused likewise, and otherwise leaves the claim as it is.
   template <class In>
-  void validate(In&& in, const Claim<T>& job) const { use(hf_queue_validate, in, Mode::read_only, job); }
+  void validate(In&& in, const Claim<T>& job) const { use_claim(hf_queue_validate, in, Mode::read_only, handle_, job.ticket); }
 
   // The entries that are under a claim, in no particular order.
   template <class In>
@@ -221,13 +228,6 @@ class QueueBase {
       return function(section, &queue, sizeof(T), shown.visit_all, &shown);
     });
     return shown.decode();
-  }
-
-  template <class In>
-  void use(decltype(hf_queue_complete)* function, In& in, Mode mode, const Claim<T>& job) const {
-    operate(in, mode, [function, queue = handle_, ticket = job.ticket](hf_section* section) {
-      return function(section, &queue, &ticket);
-    });
   }
 
   template <class Function, class In, class... More>

@@ -27,6 +27,8 @@ template <class T>
 class Queue;
 template <class T>
 class ShardedQueue;
+class Lock;
+class Barrier;
 
 // A type may have `static constexpr std::uint64_t holdfast_tag = holdfast::tag("Job, in cents");`. Two types whose tags
 // differ are different even if their layouts are alike. This is FNV-1a.
@@ -347,6 +349,14 @@ struct Describe<Queue<T>> {
 template <class T>
 struct Describe<ShardedQueue<T>> {
   static LayoutText in(LayoutWriter &layout) { return layout.collection<T>("ShardedQueue"); }
+};
+template <>
+struct Describe<Lock> {
+  static LayoutText in(LayoutWriter &layout) { return layout.collection<std::uint64_t>("Lock"); }
+};
+template <>
+struct Describe<Barrier> {
+  static LayoutText in(LayoutWriter &layout) { return layout.collection<std::uint64_t>("Barrier"); }
 };
 
 namespace detail {

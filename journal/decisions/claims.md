@@ -60,5 +60,20 @@ Async sections stay out, because a future that nobody polls would hold up the li
 
 ## Locks and barriers
 
-A lock needed no type of its own: it is a queue of one entry, and `validate` reads the claim's token. A barrier is not built.
-It could be a queue of memberships, each claimed by a member, and a count of arrivals. A waiter would watch the queue too, and fail once a membership has come back.
+A lock was at first only a recipe: a queue of one entry, and `validate`. It is still that underneath, but has a kind of its own, so that no push can make a second holder.
+
+A barrier's members hold claims on a queue that is otherwise empty. So the search that brings a dead worker's job back also breaks the barrier and wakes its waiters, and nothing new watches for deaths. Only the chosen options were built.
+
+| counting arrivals | verdict |
+|---|---|
+| One word that each arrival reads and writes | n commits in a row for each round. |
+| One word that each adds to | No arrival knows that it is the last, so waiters watch the count: up to n²/2 wakings. |
+| A tree of bit masks, eight to a line | Chosen. A waiter is woken once, and a second arrival shows as a bit that is set. |
+
+| after a break | verdict |
+|---|---|
+| Destroy the barrier, and make another | Survivors race to do so, and the slow ones get `Invalid` in place of `Lapsed`. |
+| A new member takes the lost one's place | A survivor that was busy meanwhile never learns of the loss. |
+| The next `join` starts it afresh, and ends all other claims | Chosen. Every survivor gets `Lapsed`, and does the same thing: it joins. |
+
+`arrive` names its round. If it did not, a member that repeated it after `Unknown` could arrive in the next.

@@ -3,7 +3,7 @@
 //! - [`runner`] paces blocking threads and measures them. It knows no workload.
 //! - [`team`] lets processes on many machines meet, share work and merge results, through the space.
 //! - [`rewrite`] is the main job, [`counter`] the worst case of contention, and [`slow`] a test of fairness.
-//! - [`queue`] measures the priority queues, [`heap`] allocation, and [`depots`] calls with keys.
+//! - [`queue`] measures the priority queues, [`sync`] locks and barriers, [`heap`] allocation, and [`depots`] calls with keys.
 
 #![deny(missing_docs)]
 
@@ -14,4 +14,5 @@ pub mod queue;
 pub mod rewrite;
 pub mod runner;
 pub mod slow;
+pub mod sync;
 pub mod team;

@@ -26,10 +26,12 @@ from ._objects import Cell, Opaque, Span, Struct, address, copy, record, type_of
 from ._place import Object
 from ._section import Section
 from ._space import Snapshot, Space, Stats, attach
+from ._sync import Barrier, Lock, Member, Token
 
 __all__ = [
-    "Array", "Cell", "Claim", "Conflict", "Container", "Denied", "Error", "Expired", "Fenced", "Field", "Forgotten",
-    "Invalid", "Lapsed", "Map", "NoSpace", "Object", "Opaque", "OutsideTry", "Ptr", "Queue", "Section", "ShardedQueue",
-    "Snapshot", "Space", "Span", "Spare", "Stats", "Struct", "Type", "Unavailable", "Unknown", "address", "attach",
-    "copy", "f32", "f64", "i8", "i16", "i32", "i64", "i128", "record", "type_of", "u8", "u16", "u32", "u64", "u128",
+    "Array", "Barrier", "Cell", "Claim", "Conflict", "Container", "Denied", "Error", "Expired", "Fenced", "Field",
+    "Forgotten", "Invalid", "Lapsed", "Lock", "Map", "Member", "NoSpace", "Object", "Opaque", "OutsideTry", "Ptr",
+    "Queue", "Section", "ShardedQueue", "Snapshot", "Space", "Span", "Spare", "Stats", "Struct", "Token", "Type",
+    "Unavailable", "Unknown", "address", "attach", "copy", "f32", "f64", "i8", "i16", "i32", "i64", "i128", "record",
+    "type_of", "u8", "u16", "u32", "u64", "u128",
 ]  # fmt: skip

@@ -66,7 +66,14 @@ def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
             return _native.Collection.queue_create(attempt, of.element.size, 1)
         case "ShardedQueue", int(shards):
             return _native.Collection.queue_create(attempt, of.element.size, shards)
-    raise TypeError("`create` makes an Array of some length, a Map, a Queue, or a ShardedQueue of some shards")
+        case "Lock", None:
+            return _native.Synchronizer.lock_create(attempt)
+        case "Barrier", int(parties):
+            return _native.Synchronizer.barrier_create(attempt, parties)
+    raise TypeError(
+        "`create` makes an Array of some length, a Map, a Queue, a ShardedQueue of some shards, a Lock, "
+        "or a Barrier of some parties"
+    )
 
 
 class Collection(Object):
@@ -327,7 +334,7 @@ class Queue(Collection, Generic[T], shows="Queue"):
         self._raw.queue_release(claim.ticket)
 
     def validate(self, claim: Claim[T]) -> None:
-        """Is refused likewise, and otherwise leaves the claim as it is. So a claim can serve as a lock."""
+        """Is refused likewise, and otherwise leaves the claim as it is."""
         self._raw.queue_validate(claim.ticket)
 
     def claimed(self) -> list[tuple[int, T]]:

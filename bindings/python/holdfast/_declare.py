@@ -100,6 +100,8 @@ class _Declarer:
             return self.struct(annotation)
         if _shows(annotation) in ("Array", "Map", "Queue", "ShardedQueue") and arguments:
             return self.postpone(Type("collection", _HANDLE_BYTES, _shows(annotation)), arguments)
+        if _shows(annotation) in ("Lock", "Barrier"):
+            return self.postpone(Type("collection", _HANDLE_BYTES, _shows(annotation)), (u64,))
         raise TypeError(
             f"{annotation!r} cannot live in the space. Use a number such as holdfast.i32, a Struct, Ptr[...], "
             "a collection, Annotated[bytes, LENGTH] or Annotated[Span[...], LENGTH]"

@@ -41,7 +41,7 @@ class Forgotten(Error):
 
 
 class Lapsed(Error):
-    """The claim has ended: its job went back to the queue, or was completed or released. The try saved nothing."""
+    """The claim on a job or a lock has ended, or the barrier has lost a member. The try saved nothing."""
 
 
 class Expired(Error):

@@ -137,7 +137,8 @@ class Section:
     def create(self, of: Any, size: int | None = None) -> Any:
         """Makes a collection, to be stored in a field or under a root.
 
-        `size` is an `Array`'s length, the entries that a `Map` should be quickest for, or a `ShardedQueue`'s shards.
+        `size` is an `Array`'s length, the entries that a `Map` should be quickest for, a `ShardedQueue`'s shards,
+        or a `Barrier`'s parties.
         """
         declared = declare(of)
         handle = create_handle(self._attempt, declared, None if size is None else operator.index(size))

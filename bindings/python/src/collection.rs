@@ -9,11 +9,11 @@ use pyo3::pybacked::PyBackedBytes;
 use crate::attempt::{Try, step};
 use crate::wait::duration;
 
-type HandleBytes = [u8; size_of::<Handle>()];
+pub type HandleBytes = [u8; size_of::<Handle>()];
 type CursorBytes = [u8; size_of::<Cursor>()];
 type MapEntries = Vec<(Vec<u8>, Vec<u8>)>;
 type QueueEntry = (u64, Vec<u8>);
-type TicketBytes = [u8; size_of::<queue::Ticket>()];
+pub type TicketBytes = [u8; size_of::<queue::Ticket>()];
 
 /// A [`step`] that fails the try if it fails itself.
 macro_rules! operate {
@@ -21,6 +21,7 @@ macro_rules! operate {
         step!($py, $attempt.get(), |section| whole(section, async |$section| $operation).await)
     };
 }
+pub(crate) use operate;
 
 /// A handle within a try, with the sizes that its layout gives to keys and values.
 #[pyclass(frozen, module = "holdfast._native")]

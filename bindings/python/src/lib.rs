@@ -7,6 +7,7 @@ mod collection;
 mod errors;
 mod fresh;
 mod space;
+mod sync;
 mod wait;
 
 use holdfast::layout::Layout;
@@ -39,6 +40,6 @@ mod _native {
     #[pymodule_export]
     use super::{
         attempt::Try, checked_layout, collection::Collection, layout_difference, space::Snapshot,
-        space::Space, spell,
+        space::Space, spell, sync::Synchronizer,
     };
 }

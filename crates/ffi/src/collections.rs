@@ -30,7 +30,7 @@ pub struct Entry {
 }
 
 /// Runs one operation. `section` must be as for [`with_section`].
-unsafe fn operate(
+pub(crate) unsafe fn operate(
     section: *const SectionHandle,
     operation: impl AsyncFnOnce(&mut AsyncSection) -> Result<()>,
 ) -> Status {
@@ -38,7 +38,7 @@ unsafe fn operate(
     unsafe { with_section(section, |section| block_on(whole(section.as_async(), operation))) }
 }
 
-fn given(collection: Option<&Handle>) -> Result<&Handle> {
+pub(crate) fn given(collection: Option<&Handle>) -> Result<&Handle> {
     collection.ok_or_else(|| null("collection"))
 }
 
@@ -144,6 +144,8 @@ macro_rules! export {
         }
     )*};
 }
+
+pub(crate) use export;
 
 export! {
     fn hf_array_destroy(section, collection: Option<&Handle>) {

@@ -28,4 +28,5 @@ mod section;
 mod snapshot;
 mod space;
 mod status;
+mod sync;
 mod typed_roots;

@@ -41,9 +41,10 @@ pub enum Error {
     )]
     Expired,
     /// The [claim](crate::collections::Claim) has ended: its job went back to the queue, or was completed or released.
+    /// Or the [lock](crate::collections::Lock) is no longer held, or the [barrier](crate::collections::Barrier) has lost a member.
     #[error(
-        "the claim has lapsed: its job went back to the queue, or was completed or released already; nothing was saved, \
-         so drop the result"
+        "the claim has lapsed: its job or lock was taken back, completed or released already, or its barrier has lost a \
+         member; nothing was saved, so drop the result"
     )]
     Lapsed,
 }

@@ -30,6 +30,9 @@ pub fn show(
     if let Some(row) = row_of(reader, collection, value)? {
         return reader.show_row(&row, depth);
     }
+    if let Some(state) = show_synchronizer(reader, collection, &handle)? {
+        return Ok(state);
+    }
     match (key, depth) {
         (_, None) => Ok(Shown::List { count: None, items: Vec::new() }),
         (Some(key), Some(depth)) => show_map(reader, &handle, key, value, depth),
@@ -80,6 +83,26 @@ pub fn look_up(
 
 fn handle_of(reader: &mut Reader, collection: &Object) -> Result<Handle> {
     Ok(bytemuck::pod_read_unaligned(&reader.read(collection, 0, size_of::<Handle>() as u64)?))
+}
+
+/// How it stands, if it is a `Lock` or a `Barrier`.
+fn show_synchronizer(reader: &mut Reader, collection: &Object, handle: &Handle) -> Result<Option<Shown>> {
+    let name = reader.type_of(collection).name.clone();
+    let section = reader.section.as_async();
+    let fields: Vec<(&str, Value)> = match name.as_str() {
+        "Lock" => vec![("is_held", block_on(raw::lock::is_held(section, handle))?.into())],
+        "Barrier" => {
+            let state = block_on(raw::barrier::state(section, handle))?;
+            vec![
+                ("parties", state.parties.into()),
+                ("joined", state.joined.into()),
+                ("round", state.round.into()),
+                ("is_broken", state.is_broken.into()),
+            ]
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(Shown::record(&name, fields.into_iter().map(|(name, value)| (name, Shown::Scalar(value))))))
 }
 
 fn show_map(

@@ -86,3 +86,9 @@ fn c_has_string_keys_cursors_and_removal() {
         &[],
     );
 }
+
+#[test]
+fn c_has_locks_and_barriers() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile(&cluster, "gcc -O2 -Wextra -pedantic", &program("c/sync.c"), "holdfast"), &[]);
+}

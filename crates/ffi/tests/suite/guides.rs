@@ -89,6 +89,12 @@ fn the_guide_to_new_fields() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guide_to_locks_and_barriers() {
+    follow("docs/guides/locks.md", &[]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("examples/migrate/README.md", &["migrate"]);
 }

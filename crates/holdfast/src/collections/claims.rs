@@ -9,11 +9,10 @@ use bytemuck::{Zeroable, cast};
 use futures_util::{FutureExt, StreamExt, stream};
 use holdfast_client::Mode;
 
-use super::handle::{Contents, Handle, invalid};
+use super::handle::{Contents, Handle, expect_level_3, invalid};
 use super::queue::{await_entry, check, check_value, choose};
 use super::shard::Shard;
 use super::slots::{self, Slot};
-use crate::heap::books::Era;
 use crate::space::patrols::{Search, Sections};
 use crate::space::witnesses::was_destroyed;
 use crate::{Addr, AsyncSection, Error, Result, Space, chance};
@@ -31,6 +30,14 @@ crate::plain! {
     }
 }
 
+impl Ticket {
+    /// Its slot, unless it is no claim at all.
+    pub(super) fn range(&self, section: &AsyncSection, queue: &Handle) -> Option<(Addr, usize)> {
+        let (addr, len) = (Addr(self.slot), size_of::<Slot>() + queue.entry_bytes());
+        (self.token != 0 && section.inside(addr, len).is_some()).then_some((addr, len))
+    }
+}
+
 /// Takes an entry out as [`pop_wait`](super::queue::pop_wait) does, and keeps it under a claim. Returns its priority too.
 pub async fn claim(
     section: &mut AsyncSection,
@@ -41,16 +48,12 @@ pub async fn claim(
 ) -> Result<Option<(u64, Ticket)>> {
     check_value(queue, value)?;
     section.expect_own_epoch()?;
-    if section.era() == Era::Old {
-        return Err(invalid("claims need level 3: run `holdfast upgrade --finish` first"));
-    }
+    expect_level_3(section, "claims")?;
     if time_limit == Some(Duration::ZERO) {
         return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
     }
-    let search: Search = |sections, key| return_lapsed(sections, cast(key)).boxed_local();
     // A program that starts after the others have died must not take the queue for finished.
-    if !section.patrol(cast(*queue), search, time_limit.is_some()) && choose(section, queue).await?.is_none()
-    {
+    if !patrol(section, queue, time_limit.is_some()) && choose(section, queue).await?.is_none() {
         Box::pin(section.await_patrol(cast(*queue))).await?;
     }
     let Some(shard) = await_entry(section, queue, wait).await? else { return Ok(None) };
@@ -66,6 +69,12 @@ pub async fn claim(
     };
     section.write(addr, &[bytemuck::bytes_of(&slot), &priority.to_le_bytes(), value].concat())?;
     Ok(Some((priority, Ticket { slot: addr.0, token: slot.token })))
+}
+
+/// Has this process take back the queue's lapsed claims from now on. Returns whether it has looked since the last fence.
+pub(super) fn patrol(section: &AsyncSection, queue: &Handle, has_time_limit: bool) -> bool {
+    let search: Search = |sections, key| return_lapsed(sections, cast(key)).boxed_local();
+    section.patrol(cast(*queue), search, has_time_limit)
 }
 
 /// Ends the claim, and its entry is gone for good. Returns that entry's value.
@@ -98,13 +107,16 @@ async fn end(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Resu
 }
 
 /// The claim's shard, and its entry.
-async fn find(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Result<(Shard, u64, Vec<u8>)> {
+pub(super) async fn find(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    ticket: Ticket,
+) -> Result<(Shard, u64, Vec<u8>)> {
     check(queue)?;
-    let addr = Addr(ticket.slot);
-    let mut stored = vec![0; size_of::<Slot>() + queue.entry_bytes()];
-    if ticket.token == 0 || section.inside(addr, stored.len()).is_none() {
-        return Err(invalid("this is no claim: pass what `claim` returned, unchanged"));
-    }
+    let Some((addr, len)) = ticket.range(section, queue) else {
+        return Err(invalid("this is no claim: pass what `claim`, `acquire` or `join` returned, unchanged"));
+    };
+    let mut stored = vec![0; len];
     section.read(addr, &mut stored).await?;
     let (slot, entry) = Slot::split(&stored);
     let shard = (slot.token == ticket.token).then(|| shard_at(queue, slot.shard ^ disguise(queue)));
@@ -113,7 +125,7 @@ async fn find(section: &mut AsyncSection, queue: &Handle, ticket: Ticket) -> Res
         queue.prefetch(section, &[(first.front, first.block_bytes)]).await?;
         first.glance_at_front_len(section).await?;
         return Err(if shard.is_some() {
-            invalid("this claim was made on another queue")
+            invalid("this claim was made on another queue, lock or barrier")
         } else {
             Error::Lapsed
         });

@@ -36,6 +36,9 @@ pub(super) enum Kind {
     Shard = 4,
     /// A map whose keys are strings of any length.
     StringMap = 5,
+    /// Each of these two is an exact queue under another name.
+    Lock = 7,
+    Barrier = 8,
 }
 
 crate::plain! {
@@ -43,7 +46,7 @@ crate::plain! {
     #[derive(Debug, PartialEq, Eq)]
     pub struct Handle {
         pub(super) addr: u64,
-        /// An array's elements, a map's first buckets or a queue's shards.
+        /// An array's elements, a map's first buckets, a queue's shards or a barrier's parties.
         pub(super) count: u64,
         kind: u32,
         /// In an array with a serial: see [`Handle::units`].
@@ -103,8 +106,12 @@ impl Handle {
 
     /// The shard of this queue that begins there.
     pub(super) fn shard_at(self, front: Addr) -> Handle {
-        let kind = self.kind >> KIND_BITS << KIND_BITS | Kind::Shard as u32;
-        Handle { addr: front.0, count: 1, kind, ..self }
+        Handle { addr: front.0, ..self.renamed(Kind::Shard, 1) }
+    }
+
+    /// The same memory and serial, as another kind.
+    pub(super) fn renamed(self, kind: Kind, count: u64) -> Handle {
+        Handle { count, kind: self.kind >> KIND_BITS << KIND_BITS | kind as u32, ..self }
     }
 
     pub(super) fn is_salted(&self) -> bool {
@@ -229,6 +236,13 @@ pub async fn whole<T>(
         Err(error) if was_open => Err(Box::pin(section.refuse_by_reads(error)).await),
         result => result.map_err(|error| section.fail(error)),
     }
+}
+
+pub(super) fn expect_level_3(section: &mut AsyncSection, what: &str) -> Result<()> {
+    if section.era() == Era::Old {
+        return Err(invalid(format!("{what} need level 3: run `holdfast upgrade --finish` first")));
+    }
+    Ok(())
 }
 
 #[cold]

@@ -1,4 +1,5 @@
 //! Collections that live in the space: [`Array`], [`Map`], [`StringMap`], [`Queue`] and [`ShardedQueue`].
+//! [`Lock`] and [`Barrier`] are built on queues.
 //!
 //! Each type is a handle: a small [`Plain`](crate::Plain) value that never changes. Keep it in a struct in the
 //! space or under a root, and copy it freely. Its operations take a section, and commit or vanish with it.
@@ -17,12 +18,14 @@
 //! The typed handles only forward to [`raw`], which C and C++ use too. crates/holdfast/collections.md has the layout.
 
 mod array;
+mod barrier;
 mod block;
 mod claims;
 mod cursor;
 mod estimate;
 mod handle;
 mod key;
+mod lock;
 mod map;
 mod queue;
 mod quiet;
@@ -30,9 +33,11 @@ mod serial;
 mod shard;
 mod slots;
 mod typed;
+mod typed_sync;
 
 pub use cursor::Cursor;
 pub use typed::{Array, Claim, Map, Queue, ShardedQueue, StringMap};
+pub use typed_sync::{Barrier, Lock, Member, Token};
 
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
 pub mod raw {
@@ -48,6 +53,8 @@ pub mod raw {
             section.ask_witness(super::array::witness(handle)).await
         } else if handle.is(Kind::Queue) || handle.is(Kind::Shard) {
             super::queue::expect_live(section, handle).await
+        } else if handle.is(Kind::Lock) || handle.is(Kind::Barrier) {
+            super::queue::expect_live(section, &handle.renamed(Kind::Queue, 1)).await
         } else {
             super::map::expect_live(section, handle).await
         };
@@ -60,6 +67,16 @@ pub mod raw {
     /// An array whose elements are bytes of one size.
     pub mod array {
         pub use crate::collections::array::{create, destroy, expect_live, locate};
+    }
+    /// A barrier that a lost member breaks.
+    pub mod barrier {
+        pub use crate::collections::barrier::{
+            MAX_PARTIES, State, arrive, create, destroy, join, leave, state, wait,
+        };
+    }
+    /// A lock that a dead holder gives up.
+    pub mod lock {
+        pub use crate::collections::lock::{acquire, create, destroy, is_held, release, validate};
     }
     /// A hash map whose values are bytes of one size. So are its keys, unless they are strings.
     pub mod map {

@@ -74,6 +74,8 @@ macro_rules! operations {
     )*};
 }
 
+pub(super) use operations;
+
 handle! {
     /// A fixed number of elements. A large array is striped over the homes.
     Array<T>
@@ -373,7 +375,7 @@ macro_rules! queue_operations {
                     claims::release(section, &self.0, claim.ticket).await
                 }
 
-                /// Fails the try as [`Error::Lapsed`] unless the claim lasts, and leaves it as it is. So a claim can serve as a lock.
+                /// Fails the try as [`Error::Lapsed`] unless the claim lasts, and leaves it as it is.
                 fn validate | validate_async(&self, section, claim: &Claim<T>) -> () {
                     claims::validate(section, &self.0, claim.ticket).await
                 }

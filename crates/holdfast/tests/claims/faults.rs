@@ -28,10 +28,10 @@ fn open_depot(space: &Space, jobs: usize) -> Depot {
     run(space, |section| section.root_or_create("depot", create).and_then(|depot| section.load(depot)))
 }
 
-struct Worker(Child);
+pub struct Worker(Child);
 
 impl Worker {
-    fn start(cluster: &Cluster, test: &str) -> Worker {
+    pub fn start(cluster: &Cluster, test: &str) -> Worker {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", test, "--nocapture"]).env(CLUSTER_FILE, cluster.cluster_file());
         // SAFETY: it only makes a system call.
@@ -39,7 +39,7 @@ impl Worker {
         Worker(command.stdout(Stdio::null()).spawn().unwrap())
     }
 
-    fn signal(&mut self, signal: i32) {
+    pub fn signal(&mut self, signal: i32) {
         assert!(self.0.try_wait().unwrap().is_none(), "a worker has failed");
         // SAFETY: it is this process's child, and has not been waited for.
         unsafe { libc::kill(self.0.id() as i32, signal) };
@@ -53,10 +53,14 @@ impl Drop for Worker {
     }
 }
 
+/// An attachment, if this process is a worker.
+pub fn cluster_of_worker() -> Option<Space> {
+    std::env::var_os(CLUSTER_FILE).map(|file| Space::attach(file).unwrap())
+}
+
 /// In a worker's process, runs `step` on each thread for ever.
 fn be_worker(step: fn(&Space, Depot, &mut StdRng) -> Result<()>) {
-    let Some(file) = std::env::var_os(CLUSTER_FILE) else { return };
-    let space = Space::attach(file).unwrap();
+    let Some(space) = cluster_of_worker() else { return };
     let depot = open_depot(&space, 0);
     thread::scope(|scope| {
         for seed in 0..THREADS as u64 {
@@ -73,7 +77,7 @@ fn be_worker(step: fn(&Space, Depot, &mut StdRng) -> Result<()>) {
     });
 }
 
-fn until(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < 2 * PATIENCE, "{what}");

@@ -2,6 +2,7 @@
 
 mod faults;
 mod idle;
+mod sync;
 
 use std::collections::BTreeSet;
 use std::process::Command;

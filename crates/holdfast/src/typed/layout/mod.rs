@@ -279,6 +279,7 @@ impl Layout {
             Kind::Pointer { to } => format!("Ptr<{}>", to.map_or("void".into(), spell)),
             Kind::Array { .. } if self[index].is_spare() => format!("{SPARE}<{size}>"),
             Kind::Array { of, count } => format!("[{}; {count}]", spell(*of)),
+            Kind::Collection { .. } if name == "Lock" || name == "Barrier" => name.clone(),
             _ if kind.targets().is_empty() => name.clone(),
             _ => format!("{name}<{}>", kind.targets().into_iter().map(spell).collect::<Vec<_>>().join(", ")),
         }
