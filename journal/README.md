@@ -40,8 +40,9 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [follower-reports](decisions/follower-reports.md): the cost of replication, and half a round trip less
 - [versions](decisions/versions.md): a time for each line, and old versions for readers
 - [serials](decisions/serials.md): telling a collection from whatever has its address later, old ones included
-- [claims](decisions/claims.md): jobs that come back when their worker dies
 - [new-fields](decisions/new-fields.md): a struct gains fields in bytes that it has set aside
+- [claims](decisions/claims.md): jobs that come back when their worker dies, locks and barriers
+- [ordered-map](decisions/ordered-map.md): a B+ tree whose nodes are hash tables, and whose index is only a hint
 - [restarts](decisions/restarts.md): never trust the disk
 - [incarnations](decisions/incarnations.md): twins, histories and `force`: admit each start through the log
 - [timelines](decisions/timelines.md): a stamp is no identity, so the root names each past at random

@@ -253,32 +253,16 @@ struct Cursor {
   bool is_at_end() const { return hf_cursor_is_at_end(&place); }
 };
 
-// A hash map that grows without bound. Sections that use different keys rarely conflict. K is plain data, or
-// std::string or holdfast::string for keys of up to 1,024 bytes.
+namespace detail {
+
+// What a hash map and an ordered map both do.
 template <class K, class V>
-class Map {
+class MapBase {
   static_assert(detail::is_plain_data<V>, "only plain data can live in the space");
   using KeyBytes = detail::KeyBytes<K>;
   using Key = typename KeyBytes::Argument;
 
  public:
-  struct Part {
-    std::vector<std::pair<K, V>> entries;
-    Cursor next;
-  };
-
-  // Up to `expected` entries a lookup takes one round trip, and then one more for each eightfold.
-  template <class In, detail::IfSection<In> = 0>
-  static Map create(In&& in, uint64_t expected = 0) {
-    hf_collection handle;
-    detail::operate(in, Mode::writing, [&](hf_section* section) {
-      return hf_map_create(section, KeyBytes::declared_len, sizeof(V), expected, &handle);
-    });
-    Map map;
-    map.handle_ = handle;
-    return map;
-  }
-
   // Each of these returns the value that the key had.
   template <class In>
   std::optional<V> get(In&& in, Key key) const { return call(hf_map_get, in, Mode::read_only, key); }
@@ -315,22 +299,6 @@ class Map {
     insert_batch();
   }
 
-  // The next `count` entries or a few more, and the cursor after them. Only the last part has fewer. Each part may
-  // be read in a section of its own. No key comes twice, and one that stays in the map comes once.
-  template <class In>
-  Part scan(In&& in, Cursor from, size_t count) const {
-    detail::Shown<In, K, V> shown;
-    Cursor next;
-    detail::operate(in, Mode::read_only, [&, map = handle_](hf_section* section) {
-      return hf_map_scan(section, &map, KeyBytes::declared_len, sizeof(V), &from.place, count, shown.visit_one, &shown, &next.place);
-    });
-    return {shown.decode(), next};
-  }
-
-  // Every entry, in no particular order. It reads the whole map.
-  template <class In>
-  std::vector<std::pair<K, V>> entries(In&& in) const { return scan(in, Cursor(), SIZE_MAX).entries; }
-
   // Frees the map, but nothing that its entries point to.
   template <class In>
   void destroy(In&& in) const {
@@ -338,14 +306,11 @@ class Map {
   }
 
   // In a section with plain pointers.
-  static Map create(uint64_t expected = 0) { return create(detail::PlainSection(), expected); }
   std::optional<V> get(Key key) const { return get(detail::PlainSection(), key); }
   std::optional<V> insert(Key key, const V& value) const { return insert(detail::PlainSection(), key, value); }
   template <class Entries>
   void insert_many(const Entries& entries) const { insert_many(detail::PlainSection(), entries); }
   std::optional<V> remove(Key key) const { return remove(detail::PlainSection(), key); }
-  Part scan(Cursor from, size_t count) const { return scan(detail::PlainSection(), from, count); }
-  std::vector<std::pair<K, V>> entries() const { return entries(detail::PlainSection()); }
   void destroy() const { destroy(detail::PlainSection()); }
 
  private:
@@ -359,7 +324,57 @@ class Map {
     return found ? std::make_optional<V>(value) : std::nullopt;
   }
 
+ protected:
   hf_collection handle_{};
+};
+
+}  // namespace detail
+
+// A hash map that grows without bound. Sections that use different keys rarely conflict. K is plain data, or
+// std::string or holdfast::string for keys of up to 1,024 bytes.
+template <class K, class V>
+class Map : public detail::MapBase<K, V> {
+  static_assert(detail::is_string_key<K> || detail::compares_as_bytes<K>, "keys are compared as bytes: leave no padding");
+  using KeyBytes = detail::KeyBytes<K>;
+
+ public:
+  struct Part {
+    std::vector<std::pair<K, V>> entries;
+    Cursor next;
+  };
+
+  // Up to `expected` entries a lookup takes one round trip, and then one more for each eightfold.
+  template <class In, detail::IfSection<In> = 0>
+  static Map create(In&& in, uint64_t expected = 0) {
+    hf_collection handle;
+    detail::operate(in, Mode::writing, [&](hf_section* section) {
+      return hf_map_create(section, KeyBytes::declared_len, sizeof(V), expected, &handle);
+    });
+    Map map;
+    map.handle_ = handle;
+    return map;
+  }
+
+  // The next `count` entries or a few more, and the cursor after them. Only the last part has fewer. Each part may
+  // be read in a section of its own. No key comes twice, and one that stays in the map comes once.
+  template <class In>
+  Part scan(In&& in, Cursor from, size_t count) const {
+    detail::Shown<In, K, V> shown;
+    Cursor next;
+    detail::operate(in, Mode::read_only, [&, map = this->handle_](hf_section* section) {
+      return hf_map_scan(section, &map, KeyBytes::declared_len, sizeof(V), &from.place, count, shown.visit_one, &shown, &next.place);
+    });
+    return {shown.decode(), next};
+  }
+
+  // Every entry, in no particular order. It reads the whole map.
+  template <class In>
+  std::vector<std::pair<K, V>> entries(In&& in) const { return scan(in, Cursor(), SIZE_MAX).entries; }
+
+  // In a section with plain pointers.
+  static Map create(uint64_t expected = 0) { return create(detail::PlainSection(), expected); }
+  Part scan(Cursor from, size_t count) const { return scan(detail::PlainSection(), from, count); }
+  std::vector<std::pair<K, V>> entries() const { return entries(detail::PlainSection()); }
 };
 
 // An exact priority queue: equal priorities leave in the order in which they came. Its pops take turns.

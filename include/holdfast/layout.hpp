@@ -23,6 +23,8 @@ template <class T>
 class Array;
 template <class K, class V>
 class Map;
+template <class K, class V>
+class OrderedMap;
 template <class T>
 class Queue;
 template <class T>
@@ -341,6 +343,10 @@ struct Describe<Array<T>> {
 template <class K, class V>
 struct Describe<Map<K, V>> {
   static LayoutText in(LayoutWriter &layout) { return layout.collection<V, K>("Map"); }
+};
+template <class K, class V>
+struct Describe<OrderedMap<K, V>> {
+  static LayoutText in(LayoutWriter &layout) { return layout.collection<V, K>("OrderedMap"); }
 };
 template <class T>
 struct Describe<Queue<T>> {

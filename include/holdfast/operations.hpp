@@ -66,7 +66,6 @@ inline constexpr bool is_string_key = std::is_convertible_v<K, std::string_view>
 // A local copy of a key.
 template <class K, bool = is_string_key<K>>
 struct KeyBytes {
-  static_assert(compares_as_bytes<K>, "keys are compared as bytes: leave no padding");
   static_assert(!std::is_same_v<K, std::string_view>, "a string_view is only an address: use std::string as the key's type");
   using Argument = const K &;
   static constexpr std::size_t declared_len = sizeof(K);

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import Iterable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar, cast
@@ -55,6 +55,15 @@ def _queue_records(data: bytes, value_dtype: np.dtype[Any]) -> NDArray[Any]:
     return np.frombuffer(bytearray(data), [("priority", "<u8"), ("value", value_dtype)])
 
 
+def _number_of(key: Type) -> Type:
+    """The type of the numbers that an ordered map's key is made of."""
+    if key.kind == "array":
+        return _number_of(key.element)
+    if key.kind not in ("signed", "unsigned", "float", "char", "bool"):
+        raise TypeError(f"an ordered map's key is a number, Annotated[bytes, LENGTH] or an array of numbers, not {key}")
+    return key
+
+
 def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
     """See `Section.create`."""
     match of.name, size:
@@ -62,6 +71,10 @@ def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
             return _native.Collection.array_create(attempt, of.element.size, length)
         case "Map", expected:
             return _native.Collection.map_create(attempt, _key_size(of), of.element.size, expected or 0)
+        case "OrderedMap", None:
+            key = cast(Type, of.key)
+            number = _number_of(key)
+            return _native.Collection.ordered_map_create(attempt, key.size, of.element.size, number.kind, number.size)
         case "Queue", None:
             return _native.Collection.queue_create(attempt, of.element.size, 1)
         case "ShardedQueue", int(shards):
@@ -71,8 +84,8 @@ def create_handle(attempt: _native.Try, of: Type, size: int | None) -> bytes:
         case "Barrier", int(parties):
             return _native.Synchronizer.barrier_create(attempt, parties)
     raise TypeError(
-        "`create` makes an Array of some length, a Map, a Queue, a ShardedQueue of some shards, a Lock, "
-        "or a Barrier of some parties"
+        "`create` makes an Array of some length, a Map, an OrderedMap, a Queue, a ShardedQueue of some shards, "
+        "a Lock, or a Barrier of some parties"
     )
 
 
@@ -234,15 +247,21 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         if not self._raw.map_remove(self._encode_key(key)):
             raise KeyError(key)
 
+    def _scan_part(self, cursor: bytes | None, count: int) -> tuple[list[tuple[bytes, bytes]], bytes | None]:
+        return self._raw.map_scan(cursor, count)
+
     def _scan_all(self) -> Iterator[tuple[bytes, bytes]]:
-        entries, cursor = self._raw.map_scan(None, 1)
+        entries, cursor = self._scan_part(None, 1)
         yield from entries
         while cursor is not None:
-            entries, cursor = self._raw.map_scan(cursor, _ENTRIES_PER_STEP)
+            entries, cursor = self._scan_part(cursor, _ENTRIES_PER_STEP)
             yield from entries
 
     def __iter__(self) -> Iterator[K]:
-        for key, _ in self._scan_all():
+        return self._keys_still_there(self._scan_all())
+
+    def _keys_still_there(self, entries: Iterable[tuple[bytes, bytes]]) -> Iterator[K]:
+        for key, _ in entries:
             # The scan reads ahead, and the loop's body may have removed the key since.
             if self._raw.map_get(key) is not None:
                 yield self._decode_key(key)
@@ -266,7 +285,7 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
 
     def scan(self, count: int, cursor: bytes | None = None) -> tuple[list[tuple[K, T]], bytes | None]:
         """About `count` entries, and the cursor for the next, which is None at the end. It outlives the try."""
-        entries, cursor = self._raw.map_scan(cursor, count)
+        entries, cursor = self._scan_part(cursor, count)
         return [(self._decode_key(key), self._decode(value)) for key, value in entries], cursor
 
     def numpy(self) -> NDArray[np.void]:

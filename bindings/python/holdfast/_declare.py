@@ -70,7 +70,7 @@ class _Declarer:
         first = self.target(annotation)
         for each, arguments in self.unfinished:
             each.item = self.target(arguments[0]) if each.kind == "pointer" else self.value(arguments[-1])
-            if each.name == "Map":
+            if each.name in ("Map", "OrderedMap"):
                 each.key = self.key(arguments[0])
         return first
 
@@ -98,7 +98,7 @@ class _Declarer:
             return self.annotated(*arguments[:2])
         if _shows(annotation) == "struct":
             return self.struct(annotation)
-        if _shows(annotation) in ("Array", "Map", "Queue", "ShardedQueue") and arguments:
+        if _shows(annotation) in ("Array", "Map", "OrderedMap", "Queue", "ShardedQueue") and arguments:
             return self.postpone(Type("collection", _HANDLE_BYTES, _shows(annotation)), arguments)
         if _shows(annotation) in ("Lock", "Barrier"):
             return self.postpone(Type("collection", _HANDLE_BYTES, _shows(annotation)), (u64,))

@@ -1,6 +1,9 @@
 //! The collections, as bytes. Each method forwards to the code that Rust, C and C++ use.
 
+use std::ops::Bound;
+
 use holdfast::bytemuck::cast;
+use holdfast::collections::raw::ordered::{self, Direction, Order};
 use holdfast::collections::raw::{Handle, MAX_ITEM_BYTES, STRING_KEYS, array, map, queue, whole};
 use holdfast::collections::{Array, Cursor};
 use pyo3::prelude::*;
@@ -12,6 +15,8 @@ use crate::wait::duration;
 pub type HandleBytes = [u8; size_of::<Handle>()];
 type CursorBytes = [u8; size_of::<Cursor>()];
 type MapEntries = Vec<(Vec<u8>, Vec<u8>)>;
+/// A key, and whether it is included.
+type KeyBound = Option<(Vec<u8>, bool)>;
 type QueueEntry = (u64, Vec<u8>);
 pub type TicketBytes = [u8; size_of::<queue::Ticket>()];
 
@@ -74,6 +79,51 @@ impl Collection {
     ) -> PyResult<HandleBytes> {
         let key_size = key_size.unwrap_or(STRING_KEYS);
         operate!(py, attempt, |section| map::create(section, key_size, value_size, expected).await).map(cast)
+    }
+
+    /// `kind` and `width` are those of the numbers that a key is made of.
+    #[staticmethod]
+    fn ordered_map_create(
+        py: Python<'_>,
+        attempt: Py<Try>,
+        key_size: usize,
+        value_size: usize,
+        kind: &str,
+        width: u8,
+    ) -> PyResult<HandleBytes> {
+        let order = match kind {
+            "signed" => Order::signed(width),
+            "float" => Order::float(width),
+            _ => Order::unsigned(width),
+        };
+        operate!(py, attempt, |section| ordered::create(section, key_size, value_size, order).await).map(cast)
+    }
+
+    fn map_range(
+        &self,
+        py: Python<'_>,
+        low: KeyBound,
+        high: KeyBound,
+        reverse: bool,
+        limit: usize,
+    ) -> PyResult<MapEntries> {
+        let bounds = [&low, &high].map(|bound| match bound {
+            None => Bound::Unbounded,
+            Some((key, true)) => Bound::Included(&key[..]),
+            Some((key, false)) => Bound::Excluded(&key[..]),
+        });
+        let direction = if reverse { Direction::Descending } else { Direction::Ascending };
+        let entries = operate!(py, self.attempt, |section| ordered::range(
+            section,
+            self.map()?,
+            bounds,
+            direction,
+            limit
+        )
+        .await)?;
+        let halves =
+            entries.chunks_exact(self.key_size + self.value_size).map(|entry| entry.split_at(self.key_size));
+        Ok(halves.map(|(key, value)| (key.into(), value.into())).collect())
     }
 
     fn map_get(&self, py: Python<'_>, key: &[u8]) -> PyResult<Option<Vec<u8>>> {

@@ -1,7 +1,7 @@
 //! `holdfast bench`: runs a workload, checks its result, and fails unless that is right.
 
 use holdfast::Space;
-use holdfast_bench::{counter, depots, heap, queue, rewrite, slow, sync};
+use holdfast_bench::{counter, depots, heap, map, queue, rewrite, slow, sync};
 use holdfast_cli::options::ClusterOption;
 
 const EXAMPLES: &str = "\
@@ -31,6 +31,8 @@ enum Workload {
     Heap(Invocation<heap::Options>),
     /// Every thread pops from one priority queue and pushes to it: rate and rank error
     Queue(Invocation<queue::Options>),
+    /// Lookups, inserts or scans in one hash map or ordered map
+    Map(Invocation<map::Options>),
     /// All threads take turns at one lock, or pass one barrier together
     Sync(Invocation<sync::Options>),
     /// Slow calls about a few depots that share no data: what keys gain
@@ -58,6 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Workload::Queue(Invocation { cluster, options, json }) => {
             queue::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+        Workload::Map(Invocation { cluster, options, json }) => {
+            map::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
         }
         Workload::Sync(Invocation { cluster, options, json }) => {
             sync::run(&Space::attach(cluster.path)?, &options)?.conclude(json)

@@ -16,7 +16,7 @@ use crate::heap::after_alloc;
 use crate::status::Status;
 
 /// Receives a walk's entries. They are valid until it returns.
-type Visitor = Option<unsafe extern "C" fn(entries: *const u8, count: usize, arg: *mut u8)>;
+pub(crate) type Visitor = Option<unsafe extern "C" fn(entries: *const u8, count: usize, arg: *mut u8)>;
 /// Receives one of a scan's entries, likewise.
 type EntryVisitor =
     Option<unsafe extern "C" fn(key: *const u8, key_len: usize, value: *const u8, arg: *mut u8)>;
@@ -49,7 +49,7 @@ fn check_item_len(len: usize, name: &str) -> Result<()> {
 }
 
 /// A copy of a key or a value, since an output may lie in the same place. `start` must be as for [`array`].
-unsafe fn item(start: *const u8, len: usize, name: &str) -> Result<SmallVec<[u8; 64]>> {
+pub(crate) unsafe fn item(start: *const u8, len: usize, name: &str) -> Result<SmallVec<[u8; 64]>> {
     check_item_len(len, name)?;
     // SAFETY: the caller's promise.
     unsafe { array(start, len, name) }.map(SmallVec::from_slice)
@@ -66,7 +66,7 @@ unsafe fn zeroed<'a>(start: *mut u8, len: usize, name: &str) -> Result<&'a mut [
 }
 
 /// Checks the caller's idea of an entry before showing it any. `visit` must be safe to call with `arg`.
-unsafe fn show(
+pub(crate) unsafe fn show(
     collection: &Handle,
     contents: Contents,
     sizes: (usize, usize),

@@ -19,6 +19,7 @@ mod exits;
 mod handle;
 mod heap;
 mod lines;
+mod ordered_map;
 mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;

@@ -18,6 +18,7 @@ mod error;
 mod exits;
 mod forks;
 mod heap;
+mod hints;
 mod id;
 mod lane;
 mod lock;

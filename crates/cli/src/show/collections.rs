@@ -1,7 +1,10 @@
 //! Looking into Holdfast's own collections.
 
+use std::ops::Bound::Unbounded;
+
 use anyhow::{Context, Result, bail, ensure};
 use holdfast::collections::Cursor;
+use holdfast::collections::raw::ordered::Direction;
 use holdfast::collections::raw::{self, Handle, STRING_KEYS};
 use holdfast::layout::{Kind, TypeIndex};
 use holdfast::{block_on, bytemuck};
@@ -35,7 +38,10 @@ pub fn show(
     }
     match (key, depth) {
         (_, None) => Ok(Shown::List { count: None, items: Vec::new() }),
-        (Some(key), Some(depth)) => show_map(reader, &handle, key, value, depth),
+        (Some(key), Some(depth)) => {
+            let is_ordered = reader.type_of(collection).name == "OrderedMap";
+            show_map(reader, &handle, is_ordered, key, value, depth)
+        }
         (None, Some(depth)) => show_queue(reader, &handle, value, depth),
     }
 }
@@ -108,6 +114,7 @@ fn show_synchronizer(reader: &mut Reader, collection: &Object, handle: &Handle) 
 fn show_map(
     reader: &mut Reader,
     map: &Handle,
+    is_ordered: bool,
     key: TypeIndex,
     value: TypeIndex,
     depth: u32,
@@ -116,7 +123,12 @@ fn show_map(
     let key_bytes = if layout[key].kind == Kind::Text { STRING_KEYS } else { layout[key].size as usize };
     map.expect_entries(key_bytes, layout[value].size as usize)?;
     let section = reader.section.as_async();
-    let (stored, next) = block_on(raw::map::scan(section, map, &Cursor::default(), limit + 1))?;
+    let (stored, next) = if is_ordered {
+        (block_on(raw::ordered::range(section, map, [Unbounded; 2], Direction::Ascending, limit + 1))?, None)
+    } else {
+        let (stored, next) = block_on(raw::map::scan(section, map, &Cursor::default(), limit + 1))?;
+        (stored, Some(next))
+    };
     let mut entries = Vec::new();
     block_on(raw::map::each_entry(section, map, &stored, |key_bytes, value_bytes| {
         entries.push((Object::copied(key_bytes, key), Object::copied(value_bytes, value)));
@@ -126,7 +138,8 @@ fn show_map(
         Ok(Shown::record("", [("key", reader.show(key, depth)?), ("value", reader.show(value, depth)?)]))
     };
     let items = entries.iter().take(limit).map(show).collect::<Result<_>>()?;
-    Ok(Shown::List { count: next.is_at_end().then_some(entries.len() as u64), items })
+    let is_whole = next.map_or(entries.len() <= limit, |next| next.is_at_end());
+    Ok(Shown::List { count: is_whole.then_some(entries.len() as u64), items })
 }
 
 fn show_queue(reader: &mut Reader, queue: &Handle, value: TypeIndex, depth: u32) -> Result<Shown> {

@@ -1,6 +1,6 @@
 //! The collections have one layout: C++ takes over what Rust wrote, and Rust reads what C++ wrote.
 
-use holdfast::collections::{Array, Map, Queue, ShardedQueue, StringMap};
+use holdfast::collections::{Array, Barrier, Lock, Map, OrderedMap, Queue, ShardedQueue, StringMap};
 use holdfast::{Result, Section, Space};
 use holdfast_testbed::Cluster;
 
@@ -91,4 +91,39 @@ fn c_has_string_keys_cursors_and_removal() {
 fn c_has_locks_and_barriers() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile(&cluster, "gcc -O2 -Wextra -pedantic", &program("c/sync.c"), "holdfast"), &[]);
+}
+
+#[test]
+fn c_has_an_ordered_map() {
+    let cluster = Cluster::start(1, 2);
+    run(
+        &cluster,
+        &compile(&cluster, "gcc -O2 -Wextra -pedantic", &program("c/ordered_map.c"), "holdfast"),
+        &[],
+    );
+}
+
+holdfast::plain! {
+    struct Schedule {
+        costs: OrderedMap<[i32; 2], f64>,
+        lock: Lock,
+        barrier: Barrier,
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn cpp_shares_an_ordered_map_and_uses_one_in_plain_sections_and_calls() {
+    let cluster = Cluster::start(1, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    let create = |section: &mut Section| {
+        let costs = OrderedMap::create(section)?;
+        costs.insert_many(section, &Vec::from_iter((-500..500).map(|key| ([key, 0], key.into()))))?;
+        Ok(Schedule { costs, lock: Lock::create(section)?, barrier: Barrier::create(section, 1)? })
+    };
+    let root = space.run(|section| section.root_or_create("schedule", create)).unwrap();
+    let source = program("cpp/ordered_map.cpp");
+    run(&cluster, &compile(&cluster, "g++ -std=c++20 -O2 -Wextra -pedantic", &source, "holdfast-plain"), &[]);
+    let added = space.run(|section| section.load(root)?.costs.range_back(section, ..[0, 0], 1));
+    assert_eq!(added, Ok(vec![([0, -5], 0.5)]));
 }

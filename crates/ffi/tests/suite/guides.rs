@@ -95,6 +95,12 @@ fn the_guide_to_locks_and_barriers() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guide_to_the_ordered_map() {
+    follow("docs/guides/ordered-map.md", &[]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("examples/migrate/README.md", &["migrate"]);
 }

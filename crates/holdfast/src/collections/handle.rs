@@ -36,6 +36,7 @@ pub(super) enum Kind {
     Shard = 4,
     /// A map whose keys are strings of any length.
     StringMap = 5,
+    OrderedMap = 6,
     /// Each of these two is an exact queue under another name.
     Lock = 7,
     Barrier = 8,
@@ -46,7 +47,7 @@ crate::plain! {
     #[derive(Debug, PartialEq, Eq)]
     pub struct Handle {
         pub(super) addr: u64,
-        /// An array's elements, a map's first buckets, a queue's shards or a barrier's parties.
+        /// An array's elements, a map's first buckets, an ordered map's order, a queue's shards or a barrier's parties.
         pub(super) count: u64,
         kind: u32,
         /// In an array with a serial: see [`Handle::units`].
@@ -65,12 +66,17 @@ impl Handle {
         Ok(Handle { addr: 0, count, kind: kind as u32, key_bytes, value_bytes, version: LAYOUT_VERSION })
     }
 
+    pub(super) fn with_serial(mut self) -> Handle {
+        let serial = serial::draw();
+        self.kind |= ((serial >> LOW_SERIAL_BITS) as u32) << KIND_BITS;
+        self.version = SERIAL_VERSION | (serial as u32) << VERSION_BITS;
+        self
+    }
+
     /// Gives it `count` empty units and, from level 3 on, a serial.
     pub(super) async fn allocate(mut self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
         if section.era() == Era::New {
-            let serial = serial::draw();
-            self.kind |= ((serial >> LOW_SERIAL_BITS) as u32) << KIND_BITS;
-            self.version = SERIAL_VERSION | (serial as u32) << VERSION_BITS;
+            self = self.with_serial();
             if self.is(Kind::Array) {
                 self.key_bytes = self.count.min(PAGE) as u32;
             }
@@ -178,9 +184,9 @@ impl Handle {
         )))
     }
 
-    /// Checks that it is a map of the entries that the caller has in mind. `key_bytes` may be [`STRING_KEYS`].
+    /// Checks that it is a map, hashed or ordered, of the entries that the caller has in mind. `key_bytes` may be [`STRING_KEYS`].
     pub fn expect_entries(&self, key_bytes: usize, value_bytes: usize) -> Result<()> {
-        self.expect(Kind::Map)?;
+        self.expect(if self.is(Kind::OrderedMap) { Kind::OrderedMap } else { Kind::Map })?;
         if self.has_string_keys() != (key_bytes == STRING_KEYS) {
             let keys = if self.has_string_keys() { "strings" } else { "of a fixed size" };
             return Err(invalid(format!(

@@ -1,4 +1,4 @@
-//! Collections that live in the space: [`Array`], [`Map`], [`StringMap`], [`Queue`] and [`ShardedQueue`].
+//! Collections that live in the space: [`Array`], [`Map`], [`StringMap`], [`OrderedMap`], [`Queue`] and [`ShardedQueue`].
 //! [`Lock`] and [`Barrier`] are built on queues.
 //!
 //! Each type is a handle: a small [`Plain`](crate::Plain) value that never changes. Keep it in a struct in the
@@ -17,6 +17,7 @@
 //!
 //! The typed handles only forward to [`raw`], which C and C++ use too. crates/holdfast/collections.md has the layout.
 
+mod any_map;
 mod array;
 mod barrier;
 mod block;
@@ -27,16 +28,19 @@ mod handle;
 mod key;
 mod lock;
 mod map;
+mod ordered;
 mod queue;
 mod quiet;
 mod serial;
 mod shard;
 mod slots;
 mod typed;
+mod typed_ordered;
 mod typed_sync;
 
 pub use cursor::Cursor;
 pub use typed::{Array, Claim, Map, Queue, ShardedQueue, StringMap};
+pub use typed_ordered::{OrderedKey, OrderedMap};
 pub use typed_sync::{Barrier, Lock, Member, Token};
 
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
@@ -55,6 +59,8 @@ pub mod raw {
             super::queue::expect_live(section, handle).await
         } else if handle.is(Kind::Lock) || handle.is(Kind::Barrier) {
             super::queue::expect_live(section, &handle.renamed(Kind::Queue, 1)).await
+        } else if handle.is(Kind::OrderedMap) {
+            super::ordered::expect_live(section, handle).await
         } else {
             super::map::expect_live(section, handle).await
         };
@@ -80,9 +86,14 @@ pub mod raw {
     }
     /// A hash map whose values are bytes of one size. So are its keys, unless they are strings.
     pub mod map {
+        pub use crate::collections::any_map::{destroy, get, get_many, insert_many, remove, swap, walk};
         pub use crate::collections::cursor::scan;
         pub use crate::collections::key::each_entry;
-        pub use crate::collections::map::{create, destroy, get, get_many, insert_many, remove, swap, walk};
+        pub use crate::collections::map::create;
+    }
+    /// A map that keeps its keys in order. The functions of [`map`] take it too, but for `scan`.
+    pub mod ordered {
+        pub use crate::collections::ordered::{Direction, Order, create, range};
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {

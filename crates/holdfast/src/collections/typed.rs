@@ -74,7 +74,7 @@ macro_rules! operations {
     )*};
 }
 
-pub(super) use operations;
+pub(super) use {handle, operations};
 
 handle! {
     /// A fixed number of elements. A large array is striped over the homes.
@@ -486,7 +486,7 @@ impl<T: Plain> ShardedQueue<T> {
     }
 }
 
-fn decode<K: Plain, V: Plain>(handle: &Handle, contents: Contents) -> Result<Vec<(K, V)>> {
+pub(super) fn decode<K: Plain, V: Plain>(handle: &Handle, contents: Contents) -> Result<Vec<(K, V)>> {
     handle.expect_sizes(size_of::<K>(), size_of::<V>())?;
     let entries = contents.entries.chunks_exact(handle.entry_bytes());
     let halves = entries.map(|entry| entry.split_at(size_of::<K>()));

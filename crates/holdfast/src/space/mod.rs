@@ -97,6 +97,7 @@ pub(crate) struct Attachment {
     pub(crate) lookouts: crate::lookouts::Lookouts,
     pub(crate) sleepers: crate::sleepers::Sleepers,
     pub(crate) patrols: patrols::Patrols,
+    pub(crate) hints: crate::hints::Hints,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -151,6 +152,7 @@ impl Space {
             lookouts: Default::default(),
             sleepers: Default::default(),
             patrols: Default::default(),
+            hints: Default::default(),
             sweeper: Sweeper::default(),
             first_lane: Lane::start(
                 &cluster,

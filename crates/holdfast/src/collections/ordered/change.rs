@@ -1,0 +1,249 @@
+//! Changing a node's entries, and splitting and merging nodes.
+//!
+//! All reshaping is one step, [`Tree::rebuild`]: it deals sorted entries out over as many nodes as they need. That splits a full
+//! node, loads in bulk, and merges or evens out two neighbours. The parent then gains or loses entries as any node does.
+
+use std::ops::Range;
+
+use super::node::{Bucket, Level, Node, Tree, addr_of, link_in};
+use super::order::{Key, after, before};
+use super::search::Part;
+use crate::collections::handle::damaged;
+use crate::{AsyncSection, Error, Result};
+
+/// A rebuilt node has room for a few more entries in every bucket.
+fn full_share(level: Level) -> usize {
+    level.capacity() * 2 / 3
+}
+
+fn is_sparse(level: Level, entries: &[u8]) -> bool {
+    entries.len() / level.entry_bytes <= level.capacity() / 8
+}
+
+/// How a rebuild deals the entries out.
+#[derive(Clone, Copy, PartialEq)]
+enum Shares {
+    Even,
+    /// The last node gets what is left, since ascending keys will all go there.
+    Full,
+}
+
+/// Where a key is in a node, or else where it would go.
+pub(super) struct Place {
+    pub bucket: Bucket,
+    pub entry: Option<Range<usize>>,
+}
+
+impl Tree {
+    pub async fn place(&self, section: &mut AsyncSection, node: &Node, key: &[u8]) -> Result<Place> {
+        let [one, other] = self.choices(self.level(node.height), key);
+        let one = self.read_bucket(section, node, one).await?;
+        if let entry @ Some(_) = one.find(key) {
+            return Ok(Place { bucket: one, entry });
+        }
+        let other = self.read_bucket(section, node, other).await?;
+        let entry = other.find(key);
+        let is_better = entry.is_some() || other.entries.len() < one.entries.len();
+        Ok(Place { bucket: if is_better { other } else { one }, entry })
+    }
+
+    /// Stores the entry, unless it is new and both its buckets are full.
+    pub fn put(
+        &self,
+        section: &mut AsyncSection,
+        node: &Node,
+        mut place: Place,
+        entry: &[u8],
+    ) -> Result<bool> {
+        let end = place.bucket.entries.len();
+        let range = match place.entry {
+            None if place.bucket.is_full() => return Ok(false),
+            range => range.unwrap_or(end..end),
+        };
+        let start = range.start;
+        place.bucket.entries.splice(range, entry.iter().copied());
+        node.disguise(&mut place.bucket.entries[start..][..entry.len()]);
+        place.bucket.store(section).map(|()| true)
+    }
+
+    /// Stores entries that are sorted and distinct.
+    pub async fn put_all(
+        &self,
+        section: &mut AsyncSection,
+        mut height: u8,
+        mut entries: Vec<u8>,
+    ) -> Result<()> {
+        while !entries.is_empty() {
+            let entry_bytes = self.level(height).entry_bytes;
+            let (mut rest, mut links) = (&entries[..], Vec::new());
+            while !rest.is_empty() {
+                let node = self.locate(section, self.key_of(rest), height, Part::Buckets).await?;
+                let (its, later) =
+                    rest.split_at(self.count_up_to(rest, entry_bytes, &node.last) * entry_bytes);
+                links.extend(self.put_in(section, node, its).await?);
+                rest = later;
+            }
+            (entries, height) = (links, height.wrapping_add(1));
+        }
+        Ok(())
+    }
+
+    /// Returns the entries that the parent must gain.
+    async fn put_in(&self, section: &mut AsyncSection, node: Node, mut new: &[u8]) -> Result<Vec<u8>> {
+        let level = self.level(node.height);
+        // More would touch most of the buckets anyway.
+        if new.len() / level.entry_bytes <= level.buckets / 2 {
+            while let Some((entry, rest)) = new.split_at_checked(level.entry_bytes) {
+                let place = self.place(section, &node, self.key_of(entry)).await?;
+                if !self.put(section, &node, place, entry)? {
+                    break;
+                }
+                new = rest;
+            }
+        }
+        if new.is_empty() {
+            return Ok(Vec::new());
+        }
+        let old = self.read_entries(section, &node).await?;
+        let shares = if after(&node.last).is_none() { Shares::Full } else { Shares::Even };
+        self.rebuild(section, node, self.merged(level, &old, new), shares).await
+    }
+
+    /// Of two entries with one key, the new one stays.
+    fn merged(&self, level: Level, old: &[u8], mut new: &[u8]) -> Vec<u8> {
+        let mut all = Vec::with_capacity(old.len() + new.len());
+        for entry in old.chunks_exact(level.entry_bytes) {
+            let key = self.key_of(entry);
+            let (earlier, later) =
+                new.split_at(self.count_up_to(new, level.entry_bytes, key) * level.entry_bytes);
+            all.extend_from_slice(earlier);
+            if earlier.rchunks_exact(level.entry_bytes).next().is_none_or(|last| self.key_of(last) != key) {
+                all.extend_from_slice(entry);
+            }
+            new = later;
+        }
+        all.extend_from_slice(new);
+        all
+    }
+
+    /// Gives these entries to the node, and to new ones after it. Returns the entries that the parent must gain for those.
+    /// The root keeps its address, so it hands all to new nodes, and rises above them.
+    async fn rebuild(
+        &self,
+        section: &mut AsyncSection,
+        mut node: Node,
+        mut entries: Vec<u8>,
+        shares: Shares,
+    ) -> Result<Vec<u8>> {
+        loop {
+            let level = self.level(node.height);
+            let (mut rest, mut links, mut first) = (&entries[..], Vec::new(), node.first.clone());
+            loop {
+                let count = rest.len() / level.entry_bytes;
+                let share = match shares {
+                    Shares::Even => count.div_ceil(count.div_ceil(full_share(level)).max(1)),
+                    Shares::Full => count.min(full_share(level)),
+                };
+                let (body, packed) = self.pack(level, &rest[..share * level.entry_bytes]);
+                rest = &rest[packed * level.entry_bytes..];
+                let next = rest.get(..self.key_bytes).map(Key::from_slice);
+                let last =
+                    next.as_deref().map_or(Some(node.last.clone()), before).ok_or_else(|| unsorted(&node))?;
+                let stays = first == node.first && (node.link != self.root || next.is_none());
+                let link = if stays { node.link } else { self.allocate(section).await? };
+                let part = Node { link, height: node.height, first, last };
+                self.write(section, &part, body)?;
+                if !stays {
+                    links.extend(part.entry());
+                }
+                let Some(next) = next else { break };
+                first = next;
+            }
+            if node.link != self.root || links.is_empty() {
+                return Ok(links);
+            }
+            (node, entries) = (self.root_at(node.height.wrapping_add(1)), links);
+        }
+    }
+
+    /// Takes the key's entry out of the node, and returns it.
+    pub async fn take(&self, section: &mut AsyncSection, node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let Place { mut bucket, entry: Some(entry) } = self.place(section, node, key).await? else {
+            return Ok(None);
+        };
+        let taken = bucket.entries.drain(entry).collect();
+        bucket.store(section)?;
+        // Nothing counts a leaf's entries. Both buckets are seldom empty unless it is sparse, and always if it is empty.
+        if node.height == 0 && node.link != self.root && bucket.entries.is_empty() {
+            for index in self.choices(self.level(0), key) {
+                if !self.read_bucket(section, node, index).await?.entries.is_empty() {
+                    return Ok(Some(taken));
+                }
+            }
+            Box::pin(self.shrink(section, key, 0)).await?;
+        }
+        Ok(Some(taken))
+    }
+
+    /// If the key's node at this height is sparse, merges it with a neighbour or evens the two out. Its parent may follow.
+    async fn shrink(&self, section: &mut AsyncSection, key: &[u8], height: u8) -> Result<()> {
+        let node = self.locate(section, key, height, Part::Whole).await?;
+        let entries = self.read_entries(section, &node).await?;
+        if node.link == self.root {
+            return self.lower_root(section, node, entries).await;
+        }
+        if !is_sparse(self.level(height), &entries) {
+            return Ok(());
+        }
+        let above = height.wrapping_add(1);
+        let mut parent = self.locate(section, key, above, Part::Header).await?;
+        if (&parent.first, &parent.last) == (&node.first, &node.last) {
+            // An only child. Its parent is sparse too, and gets it some siblings.
+            Box::pin(self.shrink(section, key, above)).await?;
+            parent = self.locate(section, key, above, Part::Header).await?;
+        }
+        let (left, right) = if let Some(key) = before(&node.first).filter(|key| parent.covers(key)) {
+            (self.locate(section, &key, height, Part::Whole).await?, node)
+        } else if let Some(key) = after(&node.last).filter(|key| parent.covers(key)) {
+            (node, self.locate(section, &key, height, Part::Whole).await?)
+        } else {
+            return Ok(());
+        };
+        let mut entries = self.read_entries(section, &left).await?;
+        entries.extend(self.read_entries(section, &right).await?);
+        Box::pin(self.take(section, &parent, &right.first)).await?.ok_or_else(|| unsorted(&parent))?;
+        section.free(addr_of(right.link)).await?;
+        let links = self.rebuild(section, Node { last: right.last, ..left }, entries, Shares::Even).await?;
+        if links.is_empty() {
+            Box::pin(self.shrink(section, key, above)).await
+        } else {
+            self.put_all(section, above, links).await
+        }
+    }
+
+    /// A root with one child takes that one's place.
+    async fn lower_root(
+        &self,
+        section: &mut AsyncSection,
+        mut root: Node,
+        mut entries: Vec<u8>,
+    ) -> Result<()> {
+        let height = root.height;
+        while root.height > 0 && entries.len() == self.level(root.height).entry_bytes {
+            let child = self.read_header(section, link_in(&entries)).await?;
+            let child =
+                child.filter(|child| child.height == root.height - 1).ok_or_else(|| unsorted(&root))?;
+            entries = self.read_entries(section, &child).await?;
+            section.free(addr_of(child.link)).await?;
+            root.height = child.height;
+        }
+        if root.height < height {
+            self.rebuild(section, root, entries, Shares::Even).await?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn unsorted(node: &Node) -> Error {
+    damaged(addr_of(node.link), "has keys or links that are out of order")
+}
