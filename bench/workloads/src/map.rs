@@ -1,6 +1,6 @@
 //! Each section makes one operation on a hash map or an ordered map, of 8-byte keys and values.
 //!
-//! The map begins with the keys `n << GAP_BITS`, so that new ones fit between. Every value is its key's complement.
+//! The map begins with the keys `n << GAP_BITS`, so that new ones fit between. Every value is its key's complement, but for its low byte.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -107,7 +107,7 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     report.set("load_ms", Report::ms(load_time));
     for keys in inserted.lock().expect("nothing panics").chunks(CHECKS_PER_SECTION) {
         let is_there =
-            |section: &mut Section, key: &u64| Ok(either!(map, |map| map.get(section, key))? == Some(!key));
+            |section: &mut Section, key: &u64| Ok(fits(*key, either!(map, |map| map.get(section, key))?));
         if !look(space, |section| {
             keys.iter().try_fold(true, |all, key| is_there(section, key).map(|it| all && it))
         })? {
@@ -144,6 +144,10 @@ fn load(space: &Space, options: &Options, name: &str) -> holdfast::Result<AnyMap
     })
 }
 
+fn fits(key: u64, value: Option<u64>) -> bool {
+    value.is_some_and(|value| value >> 8 == !key >> 8)
+}
+
 fn draw(options: &Options, counter: &AtomicU64) -> u64 {
     let mut rng = rand::rng();
     let nth = match options.keys {
@@ -160,9 +164,10 @@ fn draw(options: &Options, counter: &AtomicU64) -> u64 {
 fn operate(space: &Space, lap: &mut Lap, options: &Options, map: AnyMap, key: u64) -> Result<()> {
     let is_right = match (options.operation, map) {
         (Operation::Insert | Operation::Replace, _) => {
+            let value = !key ^ u64::from(rand::random::<u8>());
             let old =
-                commit_once(space, lap, |section| either!(map, |map| map.insert(section, &key, &!key)))?;
-            old == Some(!key) || old.is_none() && options.operation == Operation::Insert
+                commit_once(space, lap, |section| either!(map, |map| map.insert(section, &key, &value)))?;
+            fits(key, old) || old.is_none() && options.operation == Operation::Insert
         }
         (Operation::Scan, AnyMap::Ordered(map)) => {
             lap.tries += 1;
@@ -170,11 +175,11 @@ fn operate(space: &Space, lap: &mut Lap, options: &Options, map: AnyMap, key: u6
             entries.len() as u64 >= SCAN_ENTRIES.min(options.entries - (key >> GAP_BITS))
                 && entries[0].0 == key
                 && entries.is_sorted()
-                && entries.iter().all(|&(key, value)| value == !key)
+                && entries.iter().all(|&(key, value)| fits(key, Some(value)))
         }
         _ => {
             lap.tries += 1;
-            look(space, |section| either!(map, |map| map.get(section, &key)))? == Some(!key)
+            fits(key, look(space, |section| either!(map, |map| map.get(section, &key)))?)
         }
     };
     ensure!(is_right, "the key {key:#x} got a wrong answer");

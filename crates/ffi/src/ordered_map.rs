@@ -2,10 +2,10 @@
 
 use std::ops::Bound;
 
+use holdfast::Error;
 use holdfast::bytemuck::Zeroable;
 use holdfast::collections::raw::ordered::{self, Direction, Order};
 use holdfast::collections::raw::{Contents, Handle};
-use holdfast::{AsyncSection, Error};
 
 use crate::collections::{Visitor, export, given, item, operate, show};
 use crate::handle::{Out, SectionHandle, beside_section, cleared};

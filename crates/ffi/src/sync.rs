@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use holdfast::Result;
 use holdfast::bytemuck::Zeroable;
 use holdfast::collections::raw::queue::Ticket;
 use holdfast::collections::raw::{Handle, barrier, lock};
-use holdfast::{AsyncSection, Result};
 
 use crate::collections::{export, given, operate};
 use crate::handle::{Out, SectionHandle, beside_section, cleared, null};

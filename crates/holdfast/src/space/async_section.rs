@@ -46,6 +46,8 @@ pub struct AsyncSection {
     pub(super) is_librarys: bool,
     /// A thread blocks in each of its waits, so none of its futures lies unpolled.
     pub(crate) is_blocking: bool,
+    /// Stands for it among those that [split](crate::hints) the leaves of ordered maps.
+    pub(crate) splitter: Option<Arc<()>>,
     pub(super) shortages: Shortages,
     /// What the try failed with, if that came from above the protocol.
     pub(super) error: Option<Error>,
@@ -139,6 +141,7 @@ impl AsyncSection {
             will_finish: false,
             is_librarys: false,
             is_blocking: false,
+            splitter: None,
             shortages: Shortages::default(),
             error: None,
             tries: 1,

@@ -1,6 +1,7 @@
 //! The ordered map, on a real cluster: against a `BTreeMap`, beside other sections, and through faults.
 
 mod faults;
+mod tools;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;

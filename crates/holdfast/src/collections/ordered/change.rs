@@ -3,12 +3,16 @@
 //! All reshaping is one step, [`Tree::rebuild`]: it deals sorted entries out over as many nodes as they need. That splits a full
 //! node, loads in bulk, and merges or evens out two neighbours. The parent then gains or loses entries as any node does.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
+
+use rustc_hash::FxBuildHasher;
 
 use super::node::{Bucket, Level, Node, Tree, addr_of, link_in};
 use super::order::{Key, after, before};
 use super::search::Part;
 use crate::collections::handle::damaged;
+use crate::hints::TIME_TO_SPLIT;
 use crate::{AsyncSection, Error, Result};
 
 /// A rebuilt node has room for a few more entries in every bucket.
@@ -64,6 +68,21 @@ impl Tree {
         place.bucket.entries.splice(range, entry.iter().copied());
         node.disguise(&mut place.bucket.entries[start..][..entry.len()]);
         place.bucket.store(section).map(|()| true)
+    }
+
+    /// Stores an entry for which the leaf has no room.
+    ///
+    /// Only one split of a leaf can commit. Each section that lost would claim the whole leaf for its next try, and they would pass
+    /// one by one. So one that has nothing to lose sleeps until the split is done, and then begins afresh.
+    pub async fn overflow(&self, section: &mut AsyncSection, leaf: &Node, entry: Vec<u8>) -> Result<()> {
+        let splitter = section.splitter.get_or_insert_default().clone();
+        if section.is_plain_and_unchanged()
+            && !section.space().0.hints.is_first_to_split(FxBuildHasher.hash_one(leaf), &splitter)
+            && section.wait_for_change(TIME_TO_SPLIT).await?
+        {
+            return Err(Error::Conflict(None));
+        }
+        self.put_all(section, 0, entry).await
     }
 
     /// Stores entries that are sorted and distinct.

@@ -82,7 +82,7 @@ pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &
     }
     if !tree.put(section, &leaf, place, &entry)? {
         // Boxed, so that the rare path does not make every insert's future larger.
-        Box::pin(tree.put_all(section, 0, entry)).await?;
+        Box::pin(tree.overflow(section, &leaf, entry)).await?;
     }
     Ok(was_there)
 }

@@ -45,7 +45,7 @@ pub(super) struct Level {
 }
 
 /// A node's header. It changes only when the node is split, merged or freed.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Hash)]
 pub(super) struct Node {
     pub link: Link,
     /// A leaf's is 0.
