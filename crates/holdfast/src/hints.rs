@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::lock::lock;
 
-/// Enough for the index of about 300 million small entries. Beyond it, all are dropped.
+/// Enough for the index of about a billion small entries. Beyond it, all are dropped.
 const MAX_BYTES: usize = 64 << 20;
 /// What a hint takes besides its entries.
 const OVERHEAD_BYTES: usize = 128;

@@ -21,7 +21,7 @@ const FAULTS: usize = 30;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Few fit in a node, so splits and merges are frequent at every height.
-type Key = [u64; 11];
+type Key = [u64; 60];
 
 holdfast::plain! {
     struct Book {
@@ -44,7 +44,7 @@ fn step_of(lane: u64, step: u64) -> (Vec<Key>, bool) {
     let inserts = rng.random_bool(if (step / 40).is_multiple_of(2) { 0.9 } else { 0.05 });
     let first = rng.random_range(0..200);
     let count = rng.random_range(1..if inserts { 12 } else { 40 });
-    (Vec::from_iter((first..first + count).map(|nth| [nth % 200 * LANES + lane; 11])), inserts)
+    (Vec::from_iter((first..first + count).map(|nth| [nth % 200 * LANES + lane; 60])), inserts)
 }
 
 fn write_for_ever(space: &Space, book: Book) -> Result<()> {

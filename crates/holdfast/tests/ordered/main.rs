@@ -166,8 +166,8 @@ fn float_keys_with_large_values_agree_with_a_model() {
 /// Few fit in a node, so the tree is tall.
 #[test]
 fn long_keys_agree_with_a_model() {
-    agrees_with_a_model::<[i32; 22], 2>(30_000, |nth| {
-        std::array::from_fn(|at| (nth >> (21 - at)) as i32 % 2 - 1)
+    agrees_with_a_model::<[i32; 120], 2>(8_000, |nth| {
+        std::array::from_fn(|at| nth.unbounded_shr(119 - at as u32) as i32 % 2 - 1)
     });
 }
 
@@ -228,7 +228,7 @@ fn inserts_into_one_leaf_seldom_conflict_and_reads_see_no_phantom() {
         let map = filled(&space, 20, 10);
         lost += u32::from(conflicts(&space, |it| map.insert(it, &1, &0), |it| map.insert(it, &2, &0)));
     }
-    assert!(lost < 25, "{lost} of 100 conflicted, where 7 are to be expected");
+    assert!(lost < 15, "{lost} of 100 conflicted, where 2 are to be expected");
     let map = filled(&space, 2_000, 10);
     for key in (1..20_000).step_by(1_010) {
         assert!(conflicts(&space, |it| map.range(it, key..key + 1, ALL), |it| map.insert(it, &key, &0)));

@@ -22,6 +22,8 @@ const HEIGHT: usize = 8;
 const KEYS: usize = 16;
 const MIN_BUCKET_ENTRIES: usize = 4;
 const MIN_BUCKETS: usize = 8;
+/// Wider nodes take more inserts at once, and make short scans dearer. See journal/decisions/ordered-map.md.
+const MIN_NODE_BYTES: usize = 16 << 10;
 
 /// All that follows from a handle.
 #[derive(Clone, Copy)]
@@ -76,7 +78,7 @@ impl Tree {
         order.check(key_bytes)?;
         let header_bytes = (KEYS + 2 * key_bytes).next_multiple_of(LINE_BYTES);
         let least_bytes = header_bytes + MIN_BUCKETS * bucket_bytes(key_bytes + value_bytes.max(LINK_BYTES));
-        let node_bytes = least_bytes.next_multiple_of(PAGE as usize);
+        let node_bytes = least_bytes.max(MIN_NODE_BYTES).next_multiple_of(PAGE as usize);
         Ok(Tree { root: [map.addr, serial], order, key_bytes, value_bytes, header_bytes, node_bytes })
     }
 
