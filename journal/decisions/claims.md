@@ -77,3 +77,6 @@ A barrier's members hold claims on a queue that is otherwise empty. So the searc
 | The next `join` starts it afresh, and ends all other claims | Chosen. Every survivor gets `Lapsed`, and does the same thing: it joins. |
 
 `arrive` names its round. If it did not, a member that repeated it after `Unknown` could arrive in the next.
+
+`holdfast bench sync`, on three nodes and four cores of a machine whose load was over 100, where a commit took about 6 ms: one thread took the lock 75 times a second, and 32 together 25 times, in 10 tries for each turn. So a release still wakes too many.
+A barrier made 8 rounds a second with 32 members, and 2 with 625, in 4 tries for each member's round. Each figure is one run.

@@ -13,8 +13,8 @@ Conflicts are found by line, so the question is which lines an insert must read 
 |---|---|
 | Sorted entries | An insert shifts half the leaf, and writes its count. All inserts into a leaf conflict. |
 | Any free slot | An insert writes one line, but reads all to learn whether its key is there. |
-| One bucket by hash | Of 31 buckets with 7 entries, the first overflows when the leaf is about 40% full. |
-| The emptier of two buckets | Chosen. That is about 80%, removal needs no tombstone, and two inserts meet one time in 15. |
+| One bucket by hash | With 7 entries to a bucket, the first overflows when the leaf is about a third full. |
+| The emptier of two buckets | Chosen. That is about 80%, removal needs no tombstone, and two inserts meet one time in 64. |
 | Many trees, chosen by hash | Ascending keys would spread, but every scan would read every tree. |
 
 A scan sorts each leaf, and reads all of it, which rules out phantoms. Index nodes have the same form. So one piece of code changes both, and splits under one parent seldom meet.
@@ -34,4 +34,43 @@ A comparison function cannot be shared by four languages. So a key is numbers of
 
 ## Figures
 
-FIGURES
+All are sections a second by `holdfast bench map`, on three nodes and one program that shared four cores of a machine whose load was 80 to 130. The build was a release without LTO.
+Runs took 1.5 or 2 s, and the two maps ran in turn. `Map`'s own rate varied twofold between runs, so take a ratio as good to a third. A map of a thousand entries grows to about 20,000 in a run of inserts.
+
+| even keys: ordered, and `Map` | 1 thread | 32 | 625 |
+|---|---|---|---|
+| lookups, a thousand entries | 1,800; 2,555 | 17,195; 22,041 | 32,934; 36,715 |
+| inserts, a thousand entries | 124; 112 | 1,829; 2,218 | 4,247; 6,741. Again: 6,977; 12,502 |
+| lookups, ten million | 1,150, 1,323, 1,962, 2,131; 2,695, 1,825, 2,211, 1,909 | 11,052; 11,829 | 19,035; 19,208 |
+| inserts, ten million | 131; 166 | 2,807; 2,111 | 7,675; 11,879 |
+
+| other keys, 625 threads: ordered, and `Map` | a thousand entries | ten million |
+|---|---|---|
+| skewed lookups | | 25,361; 23,610 |
+| skewed inserts | 6,052; 8,572 | 3,746; 11,011 |
+| ascending inserts | 1,842; 8,579. From 32 threads: 2,042; 2,530 | 1,481; 14,441 |
+
+So even keys meet the aim, and **skewed or ascending inserts from 625 threads miss it.** They meet in a few leaves, whereas a hash spreads them. Loading ten million entries took 9.1 s, and 21.6 s into a `Map`.
+
+### One splitter
+
+The first version, with nodes of one page, collapsed at 625 threads. The guess had been that conflicts in buckets would set the limit, but a section took only 1.5 tries, while the slowest took 2 s.
+Every section that finds a leaf full writes all of it, and one that loses claims all of it for its next try. So they passed one by one. Now one section of each process splits, and the others sleep until the header changes.
+
+| inserts, 625 threads, a thousand entries: ordered, and `Map` | even | skewed | ascending |
+|---|---|---|---|
+| everybody splits | 1,956; 7,813 | 1,554; 6,359 | 470; 7,155 |
+| one splits | 4,174; 7,561 | 2,615; 6,116 | 972; 5,763 |
+
+### The width of a node
+
+| | 4 KiB | 16 KiB | 64 KiB | `Map` |
+|---|---|---|---|---|
+| even inserts, 625 threads | 8,691 | 6,977 | 7,686 | 12,502 |
+| skewed inserts, 625 threads | 3,612 | 6,052 | 5,449 | 8,572 |
+| ascending inserts, 625 threads | 850 | 1,842 | 3,725 | 8,579 |
+| ascending inserts, 32 threads | 1,369 | 2,042 | 3,323 | 2,530 |
+| scans of 100 entries, 32 threads | 14,324 | 11,201 | 6,341 | |
+| lookups, 32 threads | 25,595 | 30,448 | 22,487 | |
+
+16 KiB was chosen, since 64 halves the rate of short scans. What is left to try for ascending keys: a wider last leaf, or several empty leaves ahead of the keys.
