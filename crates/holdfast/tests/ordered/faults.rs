@@ -47,9 +47,9 @@ fn step_of(lane: u64, step: u64) -> (Vec<Key>, bool) {
     (Vec::from_iter((first..first + count).map(|nth| [nth % 200 * LANES + lane; 60])), inserts)
 }
 
-fn write_for_ever(space: &Space, book: Book) -> Result<()> {
+fn write_for_ever(space: &Space, book: Book, mut rng: StdRng) -> Result<()> {
     loop {
-        let lane = rand::random_range(0..LANES);
+        let lane = rng.random_range(0..LANES);
         space.run(|section| {
             let [step, ..] = book.steps.get(section, lane as usize)?;
             match step_of(lane, step) {
@@ -126,8 +126,12 @@ fn every_snapshot_agrees_with_a_model_while_writers_and_nodes_are_killed_and_pau
     if let Some(file) = std::env::var_os(CLUSTER_FILE) {
         let space = Space::attach(file).unwrap();
         let book = open_book(&space);
-        let write = || std::process::exit((eprintln!("{:?}", write_for_ever(&space, book)), 1).1);
-        return thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(write)));
+        let write = |thread: usize| {
+            let seed = u64::from(std::process::id()) << 8 | thread as u64;
+            eprintln!("{:?}", write_for_ever(&space, book, StdRng::seed_from_u64(seed)));
+            std::process::exit(1)
+        };
+        return thread::scope(|scope| (0..THREADS).for_each(|thread| _ = scope.spawn(move || write(thread))));
     }
     let mut cluster = Cluster::start(3, 4);
     let space = attach(&cluster);
