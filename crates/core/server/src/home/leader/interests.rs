@@ -5,7 +5,7 @@
 //! are all of those events. None is replicated: after a failover, caches start afresh and sections claim again.
 
 use holdfast_wire::identity::TimelineId;
-use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
+use holdfast_wire::ids::{Age, Peer, SlotId, Term};
 use holdfast_wire::message::{Prepare, SessionId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::{Now, Time};
@@ -15,7 +15,7 @@ use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
 use crate::home::executors::Executors;
 use crate::home::feed::Feed;
-use crate::home::locks::{Access, Mode};
+use crate::home::locks::{Access, Mode, accesses};
 use crate::home::ranges::PageRanges;
 use crate::home::state::State;
 use crate::host::Host;
@@ -83,11 +83,21 @@ impl Interests {
         }
     }
 
-    /// A prepare has had its vote, yes or no.
-    pub fn note_vote(&mut self, key: TryKey, age: Age, tries: &Tries) {
+    /// A prepare has had its vote, yes or no. One that has lost has its ops still, and they tell whether it only read the lines that it
+    /// waited for. If it counted as their writer, their readers would go one by one, and wait so long that each lost in its turn.
+    pub fn note_vote(&mut self, prepare: &Prepare, tries: &Tries) {
+        let changes = |access: Access, awaited: Lines| match access {
+            Access::Lines { lines, mode, .. } => {
+                mode != Mode::Read && lines.page == awaited.page && lines.mask & awaited.mask != 0
+            }
+            Access::Zero(_) => true,
+        };
+        let is_accepted = || tries.get(prepare.key).is_some();
         if !self.claims.is_empty() {
-            let accepted = tries.get(key).is_some();
-            self.claims.release(age, |lines| !accepted || tries.locks().earliest_write(lines).is_some());
+            self.claims.release(prepare.age, |lines| match is_accepted() {
+                true => tries.locks().earliest_write(lines).is_some(),
+                false => !prepare.ops.is_valid() || accesses(&prepare.ops).any(|it| changes(it, lines)),
+            });
         }
     }
 
