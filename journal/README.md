@@ -32,6 +32,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [calls-exactly-once](decisions/calls-exactly-once.md): a call has one witness, whose log decides that it ran once
 - [batches-side-by-side](decisions/batches-side-by-side.md): independent batches of calls in flight together, a cheaper call, and keys
 - [calls-on-linked-data](decisions/calls-on-linked-data.md): why calls on linked queues collapsed between machines: late calls were declined, and calls that join two queues stalled both
+- [executor-misses](decisions/executor-misses.md): why a warm executor still missed its lines; summoning calls in place of giving lines back; the calls of the library's queue
 - [executor](decisions/executor.md): running everybody's calls on one copy of the busy lines, and who yields a line
 - [unwatched-calls](decisions/unwatched-calls.md): a call leaves its thread only if it is watched or explicitly shared
 - [sharing-lines](decisions/sharing-lines.md): why plain sections and an executor starved each other of read-mostly lines

@@ -9,8 +9,6 @@ status: fixed
 
 **Cause.** An executor keeps less room in stock than the call needed. It postponed the call, 1,024 times, before it declined it.
 
-**Fix.** A call that has begun, and has then waited half a second for room, is declined, and runs in its caller.
+**Fix.** A run that is undone gives back the room that it took, and each search adds to the stock, so the call fits after a few searches. At first such a call was declined after half a second, but so were all that allocated while a failover held up the stock.
 
-**Test.** `calls::gathering::a_call_that_is_postponed_again_and_again_soon_goes_back_to_its_caller`.
-
-**Cost.** Calls that allocate may go back to their callers when a failover holds up the executor's stock.
+**Test.** The case, and `sections::calls::a_call_that_allocates_more_than_its_executor_has_in_stock_ends_there`.

@@ -31,7 +31,7 @@ A call counts as wide only by the misses at which it got farther, so one that ke
 Slow procedures [need an outlet](../bugs/executor-saturates.md), since their callers have many threads. The executor now times its runs. It sheds a procedure's calls if eight runs in a row took 0.2 ms, and the calls that could run at once would take over a second.
 That cannot feed itself: a call that waits for a stolen line does not count. The price is that over 5,000 calls of a procedure just under 0.2 ms now wait for over a second.
 
-A call that has waited half a second for room in the heap is still declined. The simulator cannot show whether that starts the loop again.
+A call that had waited half a second for room in the heap was still declined. [That went later](executor-misses.md#allocation).
 
 ## Chained calls share a batch
 | option | |
@@ -79,7 +79,7 @@ So the rate is 5.3 times what it was, by the medians. But **some calls still sta
 
 **They wait for the heap's metadata, in their callers.** `HOLDFAST_LOG_SLOW_MS=3000 taskset -c 0-11 bench/distant --workload queues --calls --seconds 20` showed it again, with a slowest of 65 s. Of the calls that took over 3 s, 3,045 ran in their callers,
 and nearly all their time went on reading five lines of that metadata at one home, 72% of it on one line. Runs on eight cores and on six had eight such calls and one, and a slowest of 6.0 and 4.9 s.
-We suspect that the one decline that is left starts it, of a call that waits half a second for the heap. The simulator's workload does not allocate, so it cannot show this. Allocation must come off the busy path.
+We suspect that the one decline that is left starts it, of a call that waits half a second for the heap. The simulator's workload does not allocate, so it cannot show this. [That guess was wrong](../bugs/readers-go-one-by-one.md), and [the next steps](executor-misses.md) have their own entry.
 
 ## What is left
 Over hops of 10 ms [a cold executor still misses the 2 s](../bugs/cold-executor-far-away.md). A warm one is bound by latency: a call waits 70 ms for its stamp to be vouched for, and 220 ms for its batch and the one before.

@@ -19,7 +19,7 @@ use super::block::Block;
 use super::books::{Books, CELL, GRANULE, PAGE, widen};
 use super::memory::{Bytes, Memory, Sight, len_of};
 use super::patch::{Hold, Kind, Patch};
-use super::stripe::Stripe;
+use super::stripe::{Stripe, Wanted};
 use super::survey;
 use super::workshop::{Errand, Workshop};
 use crate::lock::lock;
@@ -45,6 +45,8 @@ const SCATTERED_RUNS: usize = 16;
 const REGION_RUNS: u64 = 64;
 /// How many of the blocks that it frees a try keeps in mind.
 const MAX_FREED: usize = 16;
+/// An executor seeks more patches once those of a stripe span less than this.
+const LOW_STOCK_BYTES: u64 = RUN_BYTES / 2;
 
 /// What the tries of one process share: hints, and nothing that the heap depends on.
 pub(crate) struct Heap {
@@ -87,11 +89,11 @@ impl Heap {
     }
 
     pub async fn run_errand(&self, errand: Errand, memory: &mut impl Memory) {
-        let Errand { stripe, kind, len } = errand;
+        let Errand { stripe, kind, len, .. } = errand;
         let stock = &self.stripes[stripe as usize];
-        let patch = stock.scout(&self.books, stripe, memory, kind, len).await;
+        let patch = stock.scout(&self.books, stripe, memory, Wanted { kind, len, is_further: true }).await;
         self.workshop.iter().for_each(|workshop| lock(workshop).finish(errand, patch.is_some()));
-        patch.into_iter().for_each(|patch| stock.give_back(patch));
+        patch.into_iter().for_each(|patch| stock.add_spare(patch));
     }
 
     fn recycle(&self, blocks: impl Iterator<Item = Bytes>) {
@@ -165,6 +167,8 @@ pub(crate) struct Allocator {
     freed: SmallVec<[Bytes; 2]>,
     /// The blocks that it has taken from an executor's [`Workshop`].
     reused: SmallVec<[Bytes; 2]>,
+    /// In an executor: the patches that it has borrowed, as they were. Many runs are undone, and must use up no stock.
+    borrowed: Vec<Patch>,
 }
 
 impl Drop for Allocator {
@@ -198,6 +202,7 @@ impl Allocator {
             has_waited_for_region: false,
             freed: SmallVec::new(),
             reused: SmallVec::new(),
+            borrowed: Vec::new(),
         }
     }
 
@@ -218,6 +223,7 @@ impl Allocator {
         self.patches.iter_mut().for_each(Patch::rewind);
         self.freed.clear();
         let Some(workshop) = &self.heap.workshop else { return };
+        self.patches = self.borrowed.drain(..).rev().collect();
         for block in self.reused.iter().rev() {
             lock(workshop).put_back(self.books().leaf(block.start).stripe, block.start, len_of(block));
         }
@@ -361,7 +367,22 @@ impl Allocator {
             }
             self.filled.push(patch.hold);
         }
-        self.heap.stripes[stripe as usize].borrow(kind, len)
+        let patch = self.heap.stripes[stripe as usize].borrow(kind, len)?;
+        self.borrowed.extend(self.heap.workshop.is_some().then(|| patch.clone()));
+        Some(patch)
+    }
+
+    /// In an executor: has the next patch's books fetched, and more patches sought, before a call has to wait for either.
+    async fn look_ahead(&self, memory: &mut impl Memory, stripe: u64, kind: Kind, len: u64) -> Result<()> {
+        let Some(workshop) = &self.heap.workshop else { return Ok(()) };
+        let (next, stock_bytes) = self.heap.stripes[stripe as usize].outlook(kind);
+        if stock_bytes < LOW_STOCK_BYTES {
+            lock(workshop).order(Errand { stripe, kind, len, is_early: true });
+        }
+        let Some(next) = next else { return Ok(()) };
+        let mut ranges = Block::new(self.books(), next.start..next.start + GRANULE).evidence();
+        ranges.push(self.books().entries(&next));
+        memory.prefetch(&ranges).await
     }
 
     async fn alloc_in_stripe(
@@ -375,13 +396,16 @@ impl Allocator {
         for _ in 0..MAX_PATCHES_TRIED {
             let patch = match (self.patch_with_room(stripe, kind, len), &self.heap.workshop) {
                 (Some(patch), _) => Some(patch),
-                (None, Some(workshop)) if lock(workshop).order(Errand { stripe, kind, len }) => {
+                (None, Some(workshop))
+                    if lock(workshop).order(Errand { stripe, kind, len, is_early: false }) =>
+                {
                     return Err(memory.postpone());
                 }
                 (None, Some(_)) => None,
                 (None, None) => {
+                    let wanted = Wanted { kind, len, is_further: false };
                     let patch =
-                        self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await;
+                        self.heap.stripes[stripe as usize].scout(&books, stripe, memory, wanted).await;
                     // The rest of its run is in stock now, and blocks there then wait for nothing.
                     patch.inspect(|patch| memory.fetch_ahead(books.entries(&widen(&patch.data(), RUN_BYTES))))
                 }
@@ -406,8 +430,9 @@ impl Allocator {
             if taken && !met_stranger {
                 patch.fill(&data);
                 self.patches.push(patch);
-                return Ok(Some(data.start));
+                return self.look_ahead(memory, stripe, kind, len).await.map(|()| Some(data.start));
             }
+            self.borrowed.retain(|it| it.start != patch.start);
             match met_stranger || len == RUN_BYTES {
                 true => self.heap.stripe_of(&patch).note_stranger(&books),
                 false => self.heap.stripe_of(&patch).forget(),

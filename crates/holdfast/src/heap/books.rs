@@ -182,6 +182,12 @@ impl Books {
         self.family(node.parent()).start + FAN_OUT * 8 + node.index % FAN_OUT
     }
 
+    /// Whether the byte at `offset` is some node's mark.
+    pub(crate) fn is_of_marks(&self, offset: u64) -> bool {
+        let Shelves { trees, roots, .. } = self.shelves();
+        (trees..roots).contains(&offset) && (FAN_OUT * 8..FAMILY_BYTES).contains(&(offset % PAGE))
+    }
+
     /// The imaginary parent of a stripe's top level.
     pub(super) fn top(&self, stripe: u64) -> Node {
         Node { level: self.levels, stripe, index: 0 }

@@ -45,6 +45,7 @@ impl Kind {
 /// While any clone of this lives, this process makes no second set of patches in the run.
 pub(super) type Hold = Arc<()>;
 
+#[derive(Clone)]
 pub(super) struct Patch {
     pub kind: Kind,
     pub start: u64,

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 
 use super::books::{Books, ENTRY_BYTES, FAN_OUT, Family, GRANULE, Node};
-use super::memory::Memory;
+use super::memory::{Bytes, Memory};
 use super::patch::{Hold, Kind, Patch};
 use crate::chance;
 
@@ -54,8 +54,16 @@ impl Stock {
         }
     }
 
-    /// Makes patches of a run, given its entries unless it is empty, and returns one with room for `len`.
-    fn cut(&mut self, start: u64, hold: &Hold, entries: &[u8], kind: Kind, len: u64) -> Option<Patch> {
+    fn push_spare(&mut self, patch: Patch) {
+        let idle = &mut self.idle[patch.kind as usize];
+        if idle.len() < MAX_STOCK {
+            idle.insert(0, patch);
+        }
+    }
+
+    /// Makes patches of a run, given its entries unless it is empty, and returns one that is as wanted.
+    fn cut(&mut self, start: u64, hold: &Hold, entries: &[u8], wanted: Wanted) -> Option<Patch> {
+        let Wanted { kind, len, is_further } = wanted;
         let mut entries = entries.chunks((kind.bytes() / GRANULE * ENTRY_BYTES) as usize);
         let starts = (start..start + RUN_BYTES).step_by(kind.bytes() as usize);
         let mut patches: Vec<Patch> = starts.map(|start| Patch::new(kind, start, hold.clone())).collect();
@@ -66,7 +74,9 @@ impl Stock {
         // Another process may be cutting up the same run.
         patches.shuffle(&mut chance::rng());
         let first = patches.pop();
-        patches.into_iter().for_each(|patch| self.push(patch));
+        patches
+            .into_iter()
+            .for_each(|patch| if is_further { self.push_spare(patch) } else { self.push(patch) });
         first
     }
 
@@ -97,6 +107,15 @@ impl Stock {
     }
 }
 
+/// What a scout is after: a patch with room for `len` bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    pub kind: Kind,
+    pub len: u64,
+    /// One that is in stock will not do.
+    pub is_further: bool,
+}
+
 /// A peek got no answer.
 struct Silent;
 
@@ -108,6 +127,17 @@ impl Stripe {
     /// A patch that seems to have room for `len` bytes, if one is in stock.
     pub fn borrow(&self, kind: Kind, len: u64) -> Option<Patch> {
         self.stock().pop(kind, len)
+    }
+
+    /// Where the patch lies that would be borrowed next, and how many bytes all of its kind span.
+    pub fn outlook(&self, kind: Kind) -> (Option<Bytes>, u64) {
+        let idle = &self.stock().idle[kind as usize];
+        (idle.last().map(Patch::data), idle.len() as u64 * kind.bytes())
+    }
+
+    /// It is borrowed after all that are in stock.
+    pub fn add_spare(&self, patch: Patch) {
+        self.stock().push_spare(patch);
     }
 
     pub fn give_back(&self, mut patch: Patch) {
@@ -127,14 +157,13 @@ impl Stripe {
         self.stock().idle = Default::default();
     }
 
-    /// Finds a new patch with room for `len` bytes. None if the stripe seems full, or does not answer.
+    /// Finds a new patch. None if the stripe seems full, or does not answer.
     pub async fn scout(
         &self,
         books: &Books,
         stripe: u64,
         memory: &mut impl Memory,
-        kind: Kind,
-        len: u64,
+        wanted: Wanted,
     ) -> Option<Patch> {
         let mut ceiling = self.start_trip();
         let mut from_top = ceiling == u64::MAX;
@@ -150,7 +179,7 @@ impl Stripe {
                 node = child;
             }
             if node.level == 1
-                && let Some(patch) = self.scout_family(books, node, memory, kind, len).await.ok()?
+                && let Some(patch) = self.scout_family(books, node, memory, wanted).await.ok()?
             {
                 return Some(patch);
             }
@@ -186,18 +215,19 @@ impl Stripe {
         books: &Books,
         parent: Node,
         memory: &mut impl Memory,
-        kind: Kind,
-        len: u64,
+        wanted: Wanted,
     ) -> Result<Option<Patch>, Silent> {
         let bytes = memory.peek(&[books.family(parent)]).await.ok_or(Silent)?;
         let family = Family(&bytes);
         let sample: Vec<(Node, Hold)> = {
             let mut stock = self.stock();
             // When many threads scout at once, the first back has found enough for several.
-            if let Some(patch) = stock.pop(kind, len) {
+            if !wanted.is_further
+                && let Some(patch) = stock.pop(wanted.kind, wanted.len)
+            {
                 return Ok(Some(patch));
             }
-            let [in_use, empty] = stock.candidates(books, parent, &family, len);
+            let [in_use, empty] = stock.candidates(books, parent, &family, wanted.len);
             // In a crowd, a run that is partly in use is probably being filled by someone else.
             let crowded =
                 empty.len() > 1 && chance::rng().random_range(0..in_use.len() + empty.len()) >= in_use.len();
@@ -210,12 +240,12 @@ impl Stripe {
         let mut stock = self.stock();
         let mut runs = sample.iter().zip(entries.chunks((RUN_BYTES / GRANULE * ENTRY_BYTES) as usize));
         let patch = runs
-            .find_map(|((run, hold), entries)| stock.cut(books.extent(*run).start, hold, entries, kind, len));
+            .find_map(|((run, hold), entries)| stock.cut(books.extent(*run).start, hold, entries, wanted));
         Ok(patch.or_else(|| {
-            let [_, empty] = stock.candidates(books, parent, &family, len);
+            let [_, empty] = stock.candidates(books, parent, &family, wanted.len);
             let run = *empty.choose(&mut chance::rng())?;
             let hold = stock.hold(run);
-            stock.cut(books.extent(run).start, &hold, &[], kind, len)
+            stock.cut(books.extent(run).start, &hold, &[], wanted)
         }))
     }
 }

@@ -1,8 +1,8 @@
 //! What an executor's heap has besides that of a process. A procedure there must not wait, or all others wait too.
 //!
 //! So a block that a call frees is kept in mind for a later call that wants one like it: its books and its memory are
-//! at hand, and in a steady state nothing else is needed. And a call that finds no patch does not scout for one. It leaves
-//! an errand, which runs beside the calls, and is made again later.
+//! at hand, and in a steady state nothing else is needed. And no call scouts for a patch. One that sees the stock run low leaves
+//! an errand, which runs beside the calls. One that finds none is made again later.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -25,6 +25,8 @@ pub(crate) struct Errand {
     pub(super) stripe: u64,
     pub(super) kind: Kind,
     pub(super) len: u64,
+    /// No call waits for it yet.
+    pub(super) is_early: bool,
 }
 
 #[derive(Default)]
@@ -33,8 +35,8 @@ pub(super) struct Workshop {
     recycled: FxHashMap<(u64, u64), VecDeque<u64>>,
     recycled_count: usize,
     pub unstarted: Vec<Errand>,
-    /// By stripe and kind: none while an errand is under way, then when it failed.
-    errands: FxHashMap<(u64, Kind), Option<Instant>>,
+    /// By stripe and kind: none while an errand is under way, then when it failed and whether it was early.
+    errands: FxHashMap<(u64, Kind), Option<(Instant, bool)>>,
 }
 
 impl Workshop {
@@ -62,7 +64,12 @@ impl Workshop {
     pub fn order(&mut self, errand: Errand) -> bool {
         match self.errands.get(&(errand.stripe, errand.kind)) {
             Some(None) => true,
-            Some(Some(failed_at)) if failed_at.elapsed() < BARREN_FOR => false,
+            // An early one has passed over the runs that were still in stock.
+            Some(&Some((failed_at, was_early)))
+                if failed_at.elapsed() < BARREN_FOR && (errand.is_early || !was_early) =>
+            {
+                false
+            }
             _ => {
                 self.errands.insert((errand.stripe, errand.kind), None);
                 self.unstarted.push(errand);
@@ -75,7 +82,7 @@ impl Workshop {
         if has_found {
             self.errands.remove(&(errand.stripe, errand.kind));
         } else {
-            self.errands.insert((errand.stripe, errand.kind), Some(Instant::now()));
+            self.errands.insert((errand.stripe, errand.kind), Some((Instant::now(), errand.is_early)));
         }
     }
 }

@@ -386,6 +386,33 @@ fn calls_allocate_and_free_without_leaking_or_sharing_a_block() {
     assert_eq!(linked, allocated.iter().map(|it| it.addr).collect::<Vec<_>>());
 }
 
+/// It needs four runs of the heap, and an executor gets its stock one run at a time.
+#[test]
+fn a_call_that_allocates_more_than_its_executor_has_in_stock_ends_there() {
+    let (_cluster, spaces) = start_three();
+    let allocate = |section: &mut Section, blocks| {
+        (0..blocks).try_for_each(|_| section.alloc(512, at(COUNTER)).map(drop))
+    };
+    let procedures = spaces.each_ref().map(|space| define_next(space, allocate));
+    let (numbers, large_calls, executed) = (Numbers::default(), AtomicU64::new(0), AtomicU64::new(0));
+    let turn = AtomicU64::new(0);
+    crowd(
+        &procedures,
+        || executed.load(Ordering::Relaxed) >= 3,
+        |next| {
+            let is_large = turn.fetch_add(1, Ordering::Relaxed) % 500 == 499;
+            let taken = next.call(at(COUNTER), &if is_large { 512 } else { 0 }).unwrap();
+            numbers.note(taken);
+            large_calls.fetch_add(is_large.into(), Ordering::Relaxed);
+            executed.fetch_add((is_large && taken[1] == 1).into(), Ordering::Relaxed);
+            assert!(large_calls.load(Ordering::Relaxed) < 20, "they all go back to their callers");
+        },
+    );
+    numbers.assert_each_came_once(&spaces[0]);
+    let blocks = spaces[0].run_read_only(Section::allocations).unwrap();
+    assert_eq!(blocks.iter().filter(|it| it.len == 512).count() as u64, 512 * large_calls.into_inner());
+}
+
 #[test]
 fn unknown_names_and_oversized_inputs_are_invalid_with_a_message() {
     let (_cluster, space) = start();

@@ -20,7 +20,7 @@ use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::store::{Line, LineNo, State, Store, UNREACHED, line_at, words};
+use super::store::{Line, LineNo, State, Store, UNREACHED, Usage, line_at, words};
 
 /// Pointers this close to a busy line go first, and are followed even if that pushes other lines out.
 const NEAR: u8 = 3;
@@ -46,6 +46,10 @@ pub trait Geometry {
     fn entry_of(&self, offset: u64) -> u64;
     /// The length of the block that starts at `offset`, if one does, given the line that holds its entry.
     fn block_len(&self, offset: u64, line: &[u8; LINE_BYTES]) -> Option<u64>;
+    /// Whether the line at `offset` is one of the books that every allocation reads, and hardly any writes.
+    fn is_read_by_all(&self, _offset: u64) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -151,11 +155,18 @@ impl Crawler {
         }
     }
 
-    /// The lines that the words of `bytes` point to, each with those that may belong to the same object.
-    pub fn targets<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<LineNo>> + 'a {
-        let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-        let offsets = words.filter_map(|word| self.geometry.offset_of(word));
-        offsets.map(|offset| lines_of(offset, ASSUMED_OBJECT_BYTES))
+    /// The lines of the objects that this line points to. Where the books do not tell an object's length, it is a guess.
+    pub fn targets(&self, line: &Line, store: &Store) -> impl Iterator<Item = Range<LineNo>> {
+        line.words().filter_map(|word| self.geometry.offset_of(word)).map(|offset| {
+            let entries = store.get(line_at(self.geometry.entry_of(offset))).filter(|it| it.is_visible());
+            let len = entries.and_then(|entries| self.geometry.block_len(offset, &entries.bytes));
+            lines_of(offset, len.map_or(ASSUMED_OBJECT_BYTES, |len| len.clamp(1, MAX_OBJECT_BYTES)))
+        })
+    }
+
+    /// Whether the line is to have no hold, since every allocation in the cluster would wait for its recall.
+    pub fn is_shared_at_once(&self, line: &Line) -> bool {
+        line.usage != Usage::Written && self.geometry.is_read_by_all(line.number * LINE_BYTES as u64)
     }
 
     /// The lines that the first words of the call's input point to, by their place.
@@ -189,6 +200,11 @@ impl Crawler {
         self.reach(Wish { distance: 0, is_deep, ..Wish::plain(line) }, store);
     }
 
+    /// A crowd needs this line, which has been asked for.
+    pub fn go_on_from(&mut self, line: LineNo, is_in_large_object: bool, store: &mut Store) {
+        self.reach(Wish { distance: 1, is_deep: true, is_in_large_object, ..Wish::plain(line) }, store);
+    }
+
     /// An object begins in this line.
     pub fn wish_for_books(&mut self, line: LineNo) {
         if let Some(offset) = self.geometry.offset_of(SPACE_BASE + line * LINE_BYTES as u64) {
@@ -199,7 +215,7 @@ impl Crawler {
     /// The line has become visible.
     pub fn note_arrival(&mut self, line: &Line) {
         if line.distance != UNREACHED {
-            self.scan(line, line.distance, None);
+            self.scan(line, line.distance, None, &[]);
         }
         for pointer in self.unmeasured.remove(&line.number).into_iter().flatten() {
             self.near.push_front(pointer);
@@ -231,14 +247,15 @@ impl Crawler {
         }
     }
 
-    /// A call has written the line, so what it points to now is likely to be needed soon.
-    pub fn note_write(&mut self, line: &Line, before: Option<[u8; LINE_BYTES]>) {
+    /// A call has written the line, so what it points to now is likely to be needed soon. The call has freed the `renewed` lines and
+    /// allocated them again, so an old pointer to one of them leads to something new.
+    pub fn note_write(&mut self, line: &Line, before: Option<[u8; LINE_BYTES]>, renewed: &[LineNo]) {
         if line.distance != UNREACHED {
-            self.scan(line, 0, before);
+            self.scan(line, 0, before, renewed);
         }
     }
 
-    fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>) {
+    fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>, renewed: &[LineNo]) {
         let distance = (distance + 1).min(UNREACHED - 1);
         let is_deep = line.is_crawled_deeply;
         if is_deep && line.distance == 0 && before.is_none() {
@@ -252,9 +269,10 @@ impl Crawler {
         // What a busy line points to now is next in turn, and may so far have lain at the edge of a shallow crawl.
         let follows_all = before.is_none() || (line.distance == 0 && !is_deep);
         let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
-        for (place, (word, _)) in words.enumerate().filter(|(_, (word, former))| word != former) {
+        for (place, (word, former)) in words.enumerate() {
             if let Some(offset) = self.geometry.offset_of(word)
-                && (follows_all || self.followed[hash(word)] != word)
+                && (word != former && (follows_all || self.followed[hash(word)] != word)
+                    || renewed.contains(&line_at(offset)))
                 && queue.len() < MAX_POINTERS_WAITING
             {
                 let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
@@ -330,7 +348,7 @@ impl Crawler {
             {
                 wish.mark(line);
                 if matches!(line.state, State::Ready | State::Shared) {
-                    self.scan(line, wish.distance, None);
+                    self.scan(line, wish.distance, None, &[]);
                 }
             }
             Some(_) => {}

@@ -31,6 +31,10 @@ impl Executor {
             self.undo_run(ticket);
             return self.queue.park(ticket, Awaited::Batch(awaited));
         }
+        let about = queued.call.about;
+        if self.queue.is_crowded(about) {
+            self.workspace.heat_lines_of_run();
+        }
         self.queue.note_in_batch(ticket);
         self.supply.note_writes_of_run(&self.workspace);
         self.showings.push((returned.call, true));

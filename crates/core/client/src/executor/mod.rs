@@ -239,7 +239,8 @@ impl Executor {
             Event::Superseded => self.is_superseded = true,
             Event::Lines { lines, bytes, since } => {
                 self.cache.note_seen(since);
-                self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
+                let (supply, mut parts) = self.supply();
+                supply.take_in(home, lines, &bytes, since, &mut parts);
             }
             Event::Leads(leads) => {
                 let (supply, mut parts) = self.supply();
@@ -469,15 +470,11 @@ impl Executor {
     fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
         self.undo_run(ticket);
         let queued = self.queue.get_mut(ticket).expect("it has just run");
-        // The heap's stock comes a patch at a time, so a call that needs many would wait here for seconds.
-        let has_waited_for_room = stop == Some(Stop::Later)
-            && self.workspace.accesses_of_run() > 0
-            && self.now > *queued.first_postponed_at.get_or_insert(self.now) + self.shared.timers.stall;
         let outage = self.shared.timers.outage;
         queued.note_stop(stop, self.workspace.accesses_of_run(), self.now, outage);
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        let is_too_wide = has_waited_for_room || queued.has_gathered_for(outage, self.now);
+        let is_too_wide = queued.has_gathered_for(outage, self.now);
         match stop.filter(|_| queued.stops <= MAX_STOPS && !is_too_wide) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
@@ -511,6 +508,7 @@ impl Executor {
         {
             let (supply, mut parts) = self.supply();
             supply.widen(last, &mut parts);
+            supply.crawl_from_misses(&mut parts);
         }
     }
 

@@ -44,8 +44,6 @@ pub struct Queued {
     losses: u32,
     /// When the last of those losses was counted.
     blamed_at: Option<Now>,
-    /// When it first had to wait for room in the heap.
-    pub first_postponed_at: Option<Now>,
     /// How often it has missed a single line, as it does at each step along a list.
     pub steps: u32,
     /// How often it has missed any after getting farther than before.
@@ -126,7 +124,7 @@ struct Miss {
     line: LineNo,
     /// The call that has missed it. An older one is run all the same, so that it keeps its lines and its place.
     by: Ticket,
-    /// A second call has missed it too. The rest probably would, so they wait without being run, but only while the line can be expected.
+    /// A second call has missed it too, at its first run. Two that have come the same way say nothing of the others. The rest probably would, so they wait without being run, but only while the line can be expected.
     is_common: bool,
     /// When the first of those calls missed it.
     since: Now,
@@ -232,7 +230,6 @@ impl Queue {
                 patience: self.patience,
                 arrived_at: self.now,
                 losses: 0,
-                first_postponed_at: None,
                 is_in_batch: false,
                 passes: 0,
                 blamed_at: None,
@@ -394,8 +391,11 @@ impl Queue {
     /// Parks a call that has missed the line. Returns whether that now holds up all calls about its address.
     pub fn park_on_miss(&mut self, ticket: Ticket, about: u64, line: LineNo) -> bool {
         self.park(ticket, Awaited::Line(line));
-        let since = self.misses.get(&about).filter(|last| last.line == line).map(|last| last.since);
-        let is_common = since.is_some_and(|since| self.now < since + self.patience);
+        let last = self.misses.get(&about).filter(|last| last.line == line);
+        let since = last.map(|last| last.since);
+        let is_fresh = self.calls.get(&ticket).is_some_and(|it| it.misses + it.stops <= 1);
+        let is_common =
+            last.is_some_and(|last| (is_fresh || last.is_common) && self.now < last.since + self.patience);
         self.missed_by.entry(line).or_default().push(about);
         self.misses.insert(about, Miss { line, by: ticket, is_common, since: since.unwrap_or(self.now) });
         is_common

@@ -122,6 +122,8 @@ pub struct Line {
     pub is_unused_neighbour: bool,
     /// How often the crawler has asked for it in vain.
     pub refusals: u8,
+    /// A call in a crowd has used it, since it came or since a call was last summoned for it.
+    pub is_hot: bool,
 }
 
 impl Line {
@@ -285,6 +287,7 @@ impl Store {
             is_in_large_object: false,
             is_unused_neighbour: false,
             refusals: 0,
+            is_hot: false,
         };
         match self.lines.get_mut(place) {
             Some(vacant) => *vacant = line,

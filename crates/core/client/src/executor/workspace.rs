@@ -363,6 +363,10 @@ impl Workspace {
         }
     }
 
+    pub(super) fn heat_lines_of_run(&mut self) {
+        self.touched.iter().for_each(|&place| self.store[place].is_hot = true);
+    }
+
     /// Makes the run a part of the batch that has this log.
     pub(super) fn join(&mut self, batch: BatchNo, log: &mut Log) {
         let is_first = |undo: &&Undo| self.store[undo.place].touch_by(batch) != Touch::Written;

@@ -31,7 +31,7 @@ pub struct BusyLines {
     /// The calls of this period, by page and line.
     counts: FxHashMap<(PageNo, u8), u32>,
     period_ends_at: Now,
-    /// No mask is zero. Each line has been counted often in this period or the last, which bounds them.
+    /// No mask is zero. Each line has been counted often in this period or the last, or an executor has it, which bounds them.
     busy: FxHashMap<PageNo, LineMask>,
     has_news: bool,
     border: Border,
@@ -42,7 +42,7 @@ impl BusyLines {
         BusyLines { border, ..BusyLines::default() }
     }
 
-    /// Counts one call at each of the lines. The library's own records lie beyond the programs' space, and are never busy.
+    /// Counts one call at each of the lines. The library's own records lie beyond the programs' space, and no count makes them busy.
     pub fn count(&mut self, lines: Lines) {
         if self.border.is_of_books(lines.offset()) {
             return;
@@ -52,11 +52,16 @@ impl BusyLines {
             let count = self.counts.entry((lines.page, line as u8)).or_default();
             *count = count.saturating_add(1);
             if *count == CALLS_TO_BECOME_BUSY {
-                let mask = self.busy.entry(lines.page).or_default();
-                self.has_news |= *mask & (1 << line) == 0;
-                *mask |= 1 << line;
+                self.make_busy(Lines { mask: 1 << line, ..lines });
             }
         }
+    }
+
+    /// For the rest of the period, at least. There must be some lines.
+    pub fn make_busy(&mut self, lines: Lines) {
+        let mask = self.busy.entry(lines.page).or_default();
+        self.has_news |= *mask & lines.mask != lines.mask;
+        *mask |= lines.mask;
     }
 
     /// Misra and Gries's rule. Each count that it lowers was raised before, so a call pays a constant share of the work.

@@ -332,6 +332,9 @@ pub enum Order {
     Reach(Reach),
     /// Calls will probably need much of what this line leads to. Answered by [`Event::Explored`], if at all.
     Explore(Lines),
+    /// From level 3. Answers a call's recall: crowds use these lines, so they count as busy, and the calls that want them are to be
+    /// sent. Anybody else recalls them again.
+    Summon(Lines),
 }
 
 /// How much of the cluster an executor reaches. Its witnesses cannot see that for themselves.

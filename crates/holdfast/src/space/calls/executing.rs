@@ -393,6 +393,10 @@ impl Geometry for Books {
     fn block_len(&self, offset: u64, line: &[u8; LINE_BYTES]) -> Option<u64> {
         self.short_block_len(offset, line)
     }
+
+    fn is_read_by_all(&self, offset: u64) -> bool {
+        self.is_of_marks(offset)
+    }
 }
 
 #[cfg(test)]

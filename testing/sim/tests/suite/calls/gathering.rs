@@ -275,17 +275,21 @@ fn a_call_that_is_postponed_again_and_again_does_not_keep_its_lines() {
     assert!(world.now() - began < 100 * MILLI, "it took {} µs", world.now() - began);
 }
 
-/// As one is that needs more room in the heap than the executor keeps in stock.
+/// As all that allocate are while a failover holds up the executor's stock. As sections they would take its busy lines.
 #[test]
-fn a_call_that_is_postponed_again_and_again_soon_goes_back_to_its_caller() {
-    let (mut world, executor, _) = stage();
-    start_executor(&mut world, executor);
-    let call = world.spawn(executor, async |mut program| {
+fn a_call_that_is_postponed_for_two_seconds_stays_with_its_executor() {
+    let (mut world, executor, caller) = stage();
+    let bumper = start_executor(&mut world, executor);
+    bumper.waits_for_room.set(true);
+    let call = world.spawn(caller, async |mut program| {
         let shared = program.shared();
-        send_call(&mut program, &shared, DITHER, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+        send_call(&mut program, &shared, BUMP, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
     });
-    assert!(world.run_until(SECOND, |_| call.is_done()), "the executor still has the call");
-    assert_eq!(world.finish(call), Ok(None));
+    world.run_for(2 * SECOND);
+    assert!(!call.is_done(), "it was declined for waiting");
+    bumper.waits_for_room.set(false);
+    assert!(world.run_until(100 * MILLI, |_| call.is_done()), "it has not gone on");
+    assert_eq!(world.finish(call), Ok(Some(1)));
 }
 
 /// Each line that the call needs is locked for twice as long as the one before, so its misses always end just after it has been given up.

@@ -11,6 +11,7 @@ mod gathering;
 mod last_votes;
 mod leftovers;
 mod lost_homes;
+mod neighbours;
 mod places;
 mod reruns;
 mod saturated;
@@ -90,6 +91,8 @@ struct Bumper {
     declines: Rc<Cell<bool>>,
     /// Its runs get nowhere, as if somebody kept taking its lines.
     is_stuck: Rc<Cell<bool>>,
+    /// Its runs all end as [`DITHER`]'s do.
+    waits_for_room: Rc<Cell<bool>>,
     /// Its executor crawls.
     has_pointers: bool,
 }
@@ -132,6 +135,7 @@ impl Procedures for Bumper {
             return workspace.add(Y, 1).map_or(Ran::Failed(Bytes::new()), |()| Ran::Succeeded(Bytes::new()));
         }
         let procedure = match call.procedure {
+            _ if self.waits_for_room.get() => gathering::dither,
             RAISE_Y => raise_y,
             WALK => gathering::walk,
             DITHER => gathering::dither,

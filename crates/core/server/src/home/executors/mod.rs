@@ -64,6 +64,8 @@ pub enum Unreadable {
 pub enum Notice {
     /// Holds on the page that somebody waited for have ended, or are being kept for an older call.
     Stirred(PageNo),
+    /// The executor would rather run the calls that want these lines than give them back.
+    Summoned(Lines),
     Declined(SessionId, CallId),
     /// It has lived to hear that it is superseded, and runs none of the calls that were taken from it.
     LetGo(SessionId),
@@ -451,9 +453,18 @@ impl Session {
             }
             Order::Explore(_) => {}
             Order::Urge(lines, age) => self.urge(lines, age),
-            Order::Keep(lines, _) | Order::Share(lines) | Order::Release(lines) if !is_valid(lines) => {}
+            Order::Keep(lines, _) | Order::Share(lines) | Order::Release(lines) | Order::Summon(lines)
+                if !is_valid(lines) => {}
             Order::Keep(lines, rival) => {
                 self.lines.keep(lines, rival, now);
+                notices.push(Notice::Stirred(lines.page));
+            }
+            Order::Summon(lines) => {
+                let held = Lines { mask: self.lines.share(lines).held, ..lines };
+                if held.mask != 0 {
+                    self.lines.hold(held);
+                    notices.push(Notice::Summoned(held));
+                }
                 notices.push(Notice::Stirred(lines.page));
             }
             Order::Share(lines) => self.share(lines, notices),
