@@ -123,6 +123,17 @@ hf_status hf_queue_validate(hf_section *section, const hf_collection *queue, con
 hf_status hf_queue_claimed(hf_section *section, const hf_collection *queue, size_t value_len,
                            hf_entries_visitor visit, void *arg);
 
+/* A push, a pop or a claim by itself, as a call that needs no definition: see docs/guides/queue-calls.md.
+ * Each takes effect exactly once, and never ends with HF_UNKNOWN. While a queue of one shard is busy, all
+ * programs' calls gather in one executor. They sleep for up to `wait_ms` while the queue is empty. */
+hf_status hf_queue_call_push(hf_space *space, const hf_collection *queue, uint64_t priority,
+                             const void *value, size_t value_len);
+hf_status hf_queue_call_pop(hf_space *space, const hf_collection *queue, uint32_t wait_ms,
+                            uint64_t *priority, void *value, size_t value_len, bool *found);
+hf_status hf_queue_call_claim(hf_space *space, const hf_collection *queue, uint32_t wait_ms,
+                              uint32_t time_limit_ms, hf_claim *claim, uint64_t *priority, void *value,
+                              size_t value_len, bool *found);
+
 #ifdef __cplusplus
 }
 #endif

@@ -220,6 +220,8 @@ class QueueBase {
     handle_ = queue;
   }
 
+  const hf_collection* handle() const { return &handle_; }
+
  private:
   template <class In>
   std::vector<Entry> list(decltype(hf_queue_walk)* function, In& in) const {
@@ -377,7 +379,7 @@ class Map : public detail::MapBase<K, V> {
   std::vector<std::pair<K, V>> entries() const { return entries(detail::PlainSection()); }
 };
 
-// An exact priority queue: equal priorities leave in the order in which they came. Its pops take turns.
+// An exact priority queue: equal priorities leave in the order in which they came. Sections' pops take turns.
 template <class T>
 class Queue : public detail::QueueBase<T> {
  public:
@@ -386,6 +388,28 @@ class Queue : public detail::QueueBase<T> {
     Queue queue;
     queue.allocate(in, 1);
     return queue;
+  }
+
+  // A push, a pop or a claim by itself, as a call: see docs/guides/queue-calls.md. Each takes effect exactly once, and never
+  // throws Unknown. Use them outside any section, on a copy of the handle.
+  void call_push(const Space& space, uint64_t priority, const T& value) const {
+    static_assert(detail::check_savable<T>());
+    check(hf_queue_call_push(space.handle(), this->handle(), priority, std::addressof(value), sizeof(T)));
+  }
+
+  std::optional<std::pair<uint64_t, T>> call_pop(const Space& space, detail::Wait wait = {}) const {
+    std::pair<uint64_t, T> entry;
+    bool found = false;
+    check(hf_queue_call_pop(space.handle(), this->handle(), detail::to_ms(wait), &entry.first, &entry.second, sizeof(T), &found));
+    return found ? std::optional(entry) : std::nullopt;
+  }
+
+  std::optional<Claim<T>> call_claim(const Space& space, detail::Wait wait = {}, detail::Wait time_limit = {}) const {
+    Claim<T> job;
+    bool found = false;
+    check(hf_queue_call_claim(space.handle(), this->handle(), detail::to_ms(wait), detail::to_limit_ms(time_limit), &job.ticket,
+                              &job.priority, &job.value, sizeof(T), &found));
+    return found ? std::optional(job) : std::nullopt;
   }
 };
 

@@ -10,14 +10,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use holdfast::collections::ShardedQueue;
+use holdfast::collections::{Queue, ShardedQueue};
 use holdfast::{Error, Space};
 use serde_json::json;
 
-use crate::runner::{Lap, Pace, Report, Runner, commit_once, look, update};
+use crate::runner::{Lap, Pace, Report, Runner, call_once, commit_once, look, update};
 
 const ENTRIES_PER_SHARD: u64 = 40;
 const MIN_ENTRIES: u64 = 4_000;
+/// As many as `queues --one` has.
+pub const ENTRIES_FOR_CALLS: u64 = 100_000;
 const PUSHES_PER_SECTION: usize = 2_000;
 
 /// The arguments of `holdfast bench queue`.
@@ -32,13 +34,20 @@ pub struct Options {
     /// Claim the entry in one section, and complete it and push in the next
     #[arg(long)]
     pub claims: bool,
+    /// Make each pop or claim, and each push, a call of its own, on the exact queue
+    #[arg(long, conflicts_with = "shards")]
+    pub calls: bool,
 }
 
 /// Fills a queue of its own, measures the sections, and works out their rank errors.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
-    let shards = options.shards.unwrap_or(8 * options.pace.threads);
+    let shards = options.shards.unwrap_or(if options.calls { 1 } else { 8 * options.pace.threads });
     let queue = &update(space, |section| ShardedQueue::<u64>::create(section, shards as usize))?;
-    let entries = (ENTRIES_PER_SHARD * u64::from(shards)).max(MIN_ENTRIES);
+    let entries = (ENTRIES_PER_SHARD * u64::from(shards)).max(if options.calls {
+        ENTRIES_FOR_CALLS
+    } else {
+        MIN_ENTRIES
+    });
     for first in (0..entries).step_by(PUSHES_PER_SECTION) {
         update(space, |section| {
             section.prefetch(&[queue.range()?])?;
@@ -53,7 +62,9 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
         move |lap: &mut Lap| {
             lap.touch(space.home_of(queue.addr()));
             let entry = next.fetch_add(1, Relaxed);
-            let taken = if options.claims {
+            let taken = if options.calls {
+                take_and_push_by_calls(space, lap, &queue.shard(0)?, entry, options.claims)?
+            } else if options.claims {
                 claim_and_complete(space, lap, queue, entry)?
             } else {
                 commit_once(space, lap, |section| {
@@ -109,6 +120,28 @@ fn claim_and_complete(
         }
     }
     Ok(None)
+}
+
+fn take_and_push_by_calls(
+    space: &Space,
+    lap: &mut Lap,
+    queue: &Queue<u64>,
+    entry: u64,
+    claims: bool,
+) -> Result<Option<(u64, u64)>> {
+    let taken = loop {
+        if !claims {
+            break call_once(lap, || queue.call_pop(space, Duration::ZERO))?;
+        }
+        let Some(claim) = call_once(lap, || queue.call_claim(space, Duration::ZERO, None))? else {
+            break None;
+        };
+        match commit_once(space, lap, |section| queue.complete(section, &claim)) {
+            Err(error) if error.downcast_ref() == Some(&Error::Lapsed) => {}
+            completed => break completed.map(|()| Some((claim.priority, claim.value)))?,
+        }
+    };
+    call_once(lap, || queue.call_push(space, entry, &!entry)).map(|()| taken)
 }
 
 /// For each of `popped`, how many of the numbers below it had not been popped yet. All are under `limit`.

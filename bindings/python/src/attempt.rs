@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 
 use crate::errors::{Invalid, OutsideTry, raise};
 use crate::fresh::with_pages_ahead;
-use crate::wait::{duration, wait};
+use crate::wait::{duration, is_main_thread, wait};
 
 /// A longer read is made in parts, each of which has the whole timeout.
 const READ_PART_BYTES: usize = 256 << 20;
@@ -42,10 +42,8 @@ impl Try {
     /// Its steps block the thread, whose other greenlets may be in sections too. A [`Section`] does not wait for their claims.
     pub fn new(section: AsyncSection) -> Try {
         let mut section = Box::new(Section::new(section));
-        // SAFETY: neither call takes an argument, or can fail.
-        let is_main_thread = unsafe { libc::gettid() == libc::getpid() };
         // Python runs the handlers of signals there.
-        if is_main_thread {
+        if is_main_thread() {
             section.as_async().expect_interruptions();
         }
         Try::of(section)

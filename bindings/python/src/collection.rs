@@ -17,7 +17,7 @@ type CursorBytes = [u8; size_of::<Cursor>()];
 type MapEntries = Vec<(Vec<u8>, Vec<u8>)>;
 /// A key, and whether it is included.
 type KeyBound = Option<(Vec<u8>, bool)>;
-type QueueEntry = (u64, Vec<u8>);
+pub type QueueEntry = (u64, Vec<u8>);
 pub type TicketBytes = [u8; size_of::<queue::Ticket>()];
 
 /// A [`step`] that fails the try if it fails itself.
@@ -211,6 +211,11 @@ impl Collection {
             queue::pop_wait(section, &self.handle, &mut value, timeout).await
         })?;
         Ok(priority.zip(Some(value)))
+    }
+
+    fn queue_await_any(&self, py: Python<'_>, seconds: f64) -> PyResult<bool> {
+        let timeout = duration(seconds)?;
+        operate!(py, self.attempt, |section| queue::await_any(section, &self.handle, timeout).await)
     }
 
     fn queue_pop_many(&self, py: Python<'_>, count: usize, seconds: f64) -> PyResult<Vec<u8>> {

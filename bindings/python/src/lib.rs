@@ -6,6 +6,7 @@ mod attempt;
 mod collection;
 mod errors;
 mod fresh;
+mod queue_calls;
 mod space;
 mod sync;
 mod wait;
@@ -39,7 +40,7 @@ fn spell(layout: &[u8]) -> PyResult<String> {
 mod _native {
     #[pymodule_export]
     use super::{
-        attempt::Try, checked_layout, collection::Collection, layout_difference, space::Snapshot,
-        space::Space, spell, sync::Synchronizer,
+        attempt::Try, checked_layout, collection::Collection, layout_difference, queue_calls::QueueCalls,
+        space::Snapshot, space::Space, spell, sync::Synchronizer,
     };
 }

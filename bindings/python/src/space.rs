@@ -2,41 +2,30 @@
 
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::thread;
 
 use holdfast::SectionId;
 use pyo3::prelude::*;
 
 use crate::attempt::Try;
 use crate::errors::{Invalid, raise};
-use crate::wait::{SIGNAL_CHECK_EVERY, duration, wait};
+use crate::wait::{block, duration, wait};
 
 /// None once it is closed. The lock is held only together with the GIL, so no fork catches it.
 #[pyclass(frozen, module = "holdfast._native")]
 pub struct Space(Mutex<Option<holdfast::Space>>);
 
 impl Space {
-    fn open(&self) -> PyResult<holdfast::Space> {
+    pub fn open(&self) -> PyResult<holdfast::Space> {
         self.0.lock().unwrap().clone().ok_or_else(|| Invalid::new_err("this space is closed"))
     }
 }
 
 #[pymethods]
 impl Space {
-    /// Attaching is no future, so another thread does it while this one listens for signals.
     #[new]
     fn attach(py: Python<'_>, cluster_file: PathBuf) -> PyResult<Space> {
-        let (sender, mut receiver) = channel();
-        thread::Builder::new().spawn(move || drop(sender.send(holdfast::Space::attach(cluster_file))))?;
-        loop {
-            let receiver = &mut receiver;
-            match py.detach(move || receiver.recv_timeout(SIGNAL_CHECK_EVERY)) {
-                Ok(space) => return Ok(Space(Mutex::new(Some(space.map_err(raise)?)))),
-                Err(RecvTimeoutError::Timeout) => py.check_signals()?,
-                Err(RecvTimeoutError::Disconnected) => panic!("the attaching thread has panicked"),
-            }
-        }
+        let space = block(py, move || holdfast::Space::attach(cluster_file))?.map_err(raise)?;
+        Ok(Space(Mutex::new(Some(space))))
     }
 
     fn close(&self, py: Python<'_>) {

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -41,6 +42,29 @@ pub fn wait<T: Send>(py: Python<'_>, future: impl Future<Output = T> + Send) -> 
         py.check_signals()?;
         state = py.detach(|| poll_until(Instant::now() + SIGNAL_CHECK_EVERY, &mut poll));
     }
+}
+
+/// Runs `work`, which is no future. Python runs the handlers of signals in the main thread, so that one leaves the work to another, and
+/// listens for them. If a handler raises, that exception is the error, and the work goes on.
+pub fn block<T: Send + 'static>(py: Python<'_>, work: impl FnOnce() -> T + Send + 'static) -> PyResult<T> {
+    if !is_main_thread() {
+        return Ok(py.detach(work));
+    }
+    let (sender, mut receiver) = channel();
+    thread::Builder::new().spawn(move || drop(sender.send(work())))?;
+    loop {
+        let receiver = &mut receiver;
+        match py.detach(move || receiver.recv_timeout(SIGNAL_CHECK_EVERY)) {
+            Ok(value) => return Ok(value),
+            Err(RecvTimeoutError::Timeout) => py.check_signals()?,
+            Err(RecvTimeoutError::Disconnected) => panic!("a thread of the library has panicked"),
+        }
+    }
+}
+
+pub fn is_main_thread() -> bool {
+    // SAFETY: neither call takes an argument, or can fail.
+    unsafe { libc::gettid() == libc::getpid() }
 }
 
 fn poll_until<T>(deadline: Instant, mut poll: impl FnMut() -> Poll<T>) -> Poll<T> {

@@ -57,7 +57,7 @@ pub(crate) unsafe fn item(start: *const u8, len: usize, name: &str) -> Result<Sm
 
 /// Room for a value that may not be found. Left alone, it would still hold what an earlier try found.
 /// `start` must be as for [`buffer`].
-unsafe fn zeroed<'a>(start: *mut u8, len: usize, name: &str) -> Result<&'a mut [u8]> {
+pub(crate) unsafe fn zeroed<'a>(start: *mut u8, len: usize, name: &str) -> Result<&'a mut [u8]> {
     check_item_len(len, name)?;
     // SAFETY: the caller's promise.
     let room = unsafe { buffer(start, len, name) }?;

@@ -23,6 +23,7 @@ mod ordered_map;
 mod pages;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;
+mod queue_calls;
 mod races;
 mod reserve;
 mod section;

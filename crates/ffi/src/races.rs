@@ -89,6 +89,14 @@ pub fn after_read(addr: Addr, len: usize) {
     }
 }
 
+/// For a call of the library's that changes a collection.
+pub fn using_collection<T>(call: impl FnOnce() -> T) -> T {
+    COLLECTIONS.release();
+    let result = call();
+    COLLECTIONS.acquire();
+    result
+}
+
 thread_local! {
     /// Procedures run only in their callers' threads and in the executor's, which makes no calls.
     static IS_CALLER: Cell<bool> = const { Cell::new(false) };

@@ -1,10 +1,11 @@
 //! `rewrite` on another system, with Holdfast's own picks, records, runner and audit.
 //!
 //! It loads an empty store, runs, scans and prints the same JSON as `holdfast bench rewrite`. Redis runs
-//! `queues --one` instead.
+//! `queues --one` or `bench queue --calls` instead.
 
 mod etcd;
 mod postgres;
+mod redis_bare_queue;
 mod redis_queue;
 
 use std::ops::Range;
@@ -55,6 +56,9 @@ struct Options {
     /// The port of a Redis primary on this machine
     #[arg(long, conflicts_with_all = ["postgres", "etcd", "zipf"])]
     redis: Option<u16>,
+    /// Redis only pops and pushes, by two commands
+    #[arg(long, requires = "redis")]
+    bare_queue: bool,
     #[arg(long, default_value = "1GiB")]
     data: ByteSize,
     /// Zipf skew inside the hot set
@@ -68,6 +72,7 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let report = match (options.postgres, options.redis) {
         (Some(port), _) => run(&postgres::Postgres::create(port)?, &options)?,
+        (_, Some(port)) if options.bare_queue => redis_bare_queue::run(port, &options.pace)?,
         (_, Some(port)) => redis_queue::run(port, options.data.as_u64(), &options.pace)?,
         _ => run(&etcd::Etcd::new(&options.etcd)?, &options)?,
     };

@@ -101,6 +101,11 @@ fn the_guide_to_the_ordered_map() {
 }
 
 #[test]
+fn the_guide_to_a_queues_calls() {
+    follow("docs/guides/queue-calls.md", &["jobs"]);
+}
+
+#[test]
 fn the_guide_to_changing_types() {
     follow("examples/migrate/README.md", &["migrate"]);
 }

@@ -31,6 +31,10 @@ crate::plain! {
 }
 
 impl Ticket {
+    pub(super) fn new(slot: u64, token: u64) -> Ticket {
+        Ticket { slot, token }
+    }
+
     /// Its slot, unless it is no claim at all.
     pub(super) fn range(&self, section: &AsyncSection, queue: &Handle) -> Option<(Addr, usize)> {
         let (addr, len) = (Addr(self.slot), size_of::<Slot>() + queue.entry_bytes());
@@ -48,27 +52,55 @@ pub async fn claim(
 ) -> Result<Option<(u64, Ticket)>> {
     check_value(queue, value)?;
     section.expect_own_epoch()?;
-    expect_level_3(section, "claims")?;
-    if time_limit == Some(Duration::ZERO) {
-        return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
-    }
     // A program that starts after the others have died must not take the queue for finished.
-    if !patrol(section, queue, time_limit.is_some()) && choose(section, queue).await?.is_none() {
+    if !begin_patrol(section, queue, time_limit)? && choose(section, queue).await?.is_none() {
         Box::pin(section.await_patrol(cast(*queue))).await?;
     }
     let Some(shard) = await_entry(section, queue, wait).await? else { return Ok(None) };
     let addr = slots::find_free(section, queue, shard).await?;
+    let (ticket, due) = (Ticket::new(addr.0, chance::unshared().max(1)), due(section.space(), time_limit));
+    Ok(fill(section, queue, shard, ticket, due, value).await?.map(|priority| (priority, ticket)))
+}
+
+/// Refuses a claim that cannot be made. Otherwise it has the queue searched for lapsed ones, and returns whether it has been.
+pub(super) fn begin_patrol(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    time_limit: Option<Duration>,
+) -> Result<bool> {
+    section.check()?;
+    expect_level_3(section, "claims")?;
+    if time_limit == Some(Duration::ZERO) {
+        return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
+    }
+    Ok(patrol(section, queue, time_limit.is_some()))
+}
+
+/// For [`Slot::due`].
+pub(super) fn due(space: &Space, time_limit: Option<Duration>) -> u64 {
+    time_limit.map_or(u64::MAX, |limit| micros(space.0.patrols.now().saturating_add(limit)))
+}
+
+/// Moves the shard's next entry to the ticket's slot, and returns its priority.
+pub(super) async fn fill(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    shard: Shard,
+    ticket: Ticket,
+    due: u64,
+    value: &mut [u8],
+) -> Result<Option<u64>> {
     let Some(priority) = shard.pop(section, value).await? else { return Ok(None) };
-    let space = section.space();
     let slot = Slot {
-        token: chance::unshared().max(1),
-        epoch: section.attempt.epoch(),
-        cluster: space.cluster_hash(),
-        due: time_limit.map_or(u64::MAX, |limit| micros(space.0.patrols.now().saturating_add(limit))),
+        token: ticket.token,
+        epoch: section.callers_epoch(),
+        cluster: section.space().cluster_hash(),
+        due,
         shard: shard.front.0 ^ disguise(queue),
     };
-    section.write(addr, &[bytemuck::bytes_of(&slot), &priority.to_le_bytes(), value].concat())?;
-    Ok(Some((priority, Ticket { slot: addr.0, token: slot.token })))
+    section
+        .write(Addr(ticket.slot), &[bytemuck::bytes_of(&slot), &priority.to_le_bytes(), value].concat())?;
+    Ok(Some(priority))
 }
 
 /// Has this process take back the queue's lapsed claims from now on. Returns whether it has looked since the last fence.

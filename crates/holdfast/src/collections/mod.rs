@@ -30,6 +30,7 @@ mod lock;
 mod map;
 mod ordered;
 mod queue;
+mod queue_calls;
 mod quiet;
 mod serial;
 mod shard;
@@ -101,6 +102,9 @@ pub mod raw {
         pub use crate::collections::estimate::approximate_len;
         pub use crate::collections::queue::{
             MAX_SHARDS, create, destroy, peek, pop, pop_many, pop_wait, push, remove, reprioritize, walk,
+        };
+        pub use crate::collections::queue_calls::{
+            await_any, call_claim, call_pop, call_push, call_until_found,
         };
     }
 }

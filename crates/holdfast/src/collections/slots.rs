@@ -5,7 +5,8 @@
 //! its own. Tables stay until the queue is destroyed.
 
 use holdfast_wire::space::LINE_BYTES;
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::block::HEADER_BYTES;
 use super::handle::Handle;
@@ -81,9 +82,7 @@ async fn further_tables(section: &mut AsyncSection, queue: &Handle, directory: A
 /// A free slot of the shard, whose front the try has read. It reads no slot that is in use, so it does not conflict with their ends.
 pub(super) async fn find_free(section: &mut AsyncSection, queue: &Handle, shard: Shard) -> Result<Addr> {
     let Some(directory) = shard.glance_at_slots(section).await? else {
-        let directory = section.alloc(first_bytes(queue), shard.front).await?;
-        shard.set_slots(section, directory).await?;
-        return Ok(first_slots(queue, directory).0);
+        return Ok(first_slots(queue, add_directory(section, queue, shard).await?).0);
     };
     if let Some(addr) = free_among(section, queue, &[first_slots(queue, directory)], directory).await? {
         return Ok(addr);
@@ -96,13 +95,65 @@ pub(super) async fn find_free(section: &mut AsyncSection, queue: &Handle, shard:
     if let Some(addr) = free_among(section, queue, &windows, directory).await? {
         return Ok(addr);
     }
-    if tables.len() == Directory::default().len() {
+    add_table(section, queue, directory, tables.len()).await
+}
+
+/// Like [`find_free`], in an executor. Each run of a call must look at the same slots, and each call at others, or they would all wait
+/// for one that a worker is emptying. If the last table seems full, it gives the number of tables instead.
+pub(super) async fn probe(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    shard: Shard,
+    token: u64,
+) -> Result<Result<Addr, usize>> {
+    let Some(directory) = shard.slots(section).await? else { return Ok(Err(0)) };
+    let tables = further_tables(section, queue, directory).await?;
+    let Some(&(start, bytes)) = tables.last() else { return Ok(Err(0)) };
+    let mut rng = SmallRng::seed_from_u64(token);
+    for _ in 0..WINDOW {
+        let addr = after(start, rng.random_range(0..bytes / slot_bytes(queue)) * slot_bytes(queue));
+        let mut held = [0; 8];
+        section.read(addr, &mut held).await?;
+        if held == [0; 8] {
+            return Ok(Ok(addr));
+        }
+    }
+    Ok(Err(tables.len()))
+}
+
+/// Gives an exact queue another table, unless it has more than `count` by now.
+pub(super) async fn add_table_after(section: &mut AsyncSection, queue: &Handle, count: usize) -> Result<()> {
+    let shard = Shard::of(queue, 0);
+    shard.front_len(section).await?;
+    let directory = match shard.slots(section).await? {
+        Some(directory) => directory,
+        None => add_directory(section, queue, shard).await?,
+    };
+    if further_tables(section, queue, directory).await?.len() == count {
+        add_table(section, queue, directory, count).await?;
+    }
+    Ok(())
+}
+
+async fn add_directory(section: &mut AsyncSection, queue: &Handle, shard: Shard) -> Result<Addr> {
+    let directory = section.alloc(first_bytes(queue), shard.front).await?;
+    shard.set_slots(section, directory).await.map(|()| directory)
+}
+
+/// The directory has `count` so far.
+async fn add_table(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    directory: Addr,
+    count: usize,
+) -> Result<Addr> {
+    if count == Directory::default().len() {
         return Err(Error::NoSpace(
             "a shard of this queue has over 100,000 claims: complete some, or use more shards".into(),
         ));
     }
-    let table = section.alloc(table_bytes(queue, tables.len()), directory).await?;
-    section.store(Ptr::at(after(directory, 8 * tables.len())), &table.0).map(|()| table)
+    let table = section.alloc(table_bytes(queue, count), directory).await?;
+    section.store(Ptr::at(after(directory, 8 * count)), &table.0).map(|()| table)
 }
 
 /// The directory is fetched along with them.

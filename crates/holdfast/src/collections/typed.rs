@@ -8,9 +8,9 @@ use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
 use super::cursor::{Cursor, scan};
 use super::handle::{Contents, Handle, STRING_KEYS, whole};
-use super::{array, claims, estimate, key, map, queue};
+use super::{array, claims, estimate, key, map, queue, queue_calls};
 use crate::layout::{Builder, Kind, Type};
-use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on, fingerprint};
+use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, Space, block_on, fingerprint};
 
 /// A copy of a whole array has the timeout for each so many bytes.
 const COPY_STEP_BYTES: usize = 32 << 20;
@@ -303,7 +303,7 @@ async fn decode_map<K, V: Plain>(
 
 handle! {
     /// An exact priority queue: the lowest priority leaves first, and equal ones in the order in which they
-    /// came. Its pops take turns, so for many threads use a [`ShardedQueue`].
+    /// came. Sections' pops take turns, so for many threads use [`Queue::call_pop`], or a [`ShardedQueue`].
     Queue<T>
 }
 
@@ -435,6 +435,33 @@ impl<T: Plain> Queue<T> {
     /// section's other reads saves the push its own round trips.
     pub fn index_range(&self) -> Result<(Addr, usize)> {
         queue::index_range(&self.0)
+    }
+
+    /// A push by itself, as a [call](crate::Procedure::call): it takes effect exactly once, and never ends with
+    /// [`Error::Unknown`]. While the queue is busy, all programs' calls gather in one executor, and commit many at a time.
+    pub fn call_push(&self, space: &Space, priority: u64, value: &T) -> Result<()> {
+        queue_calls::call_push(space, &self.0, priority, bytes_of(value))
+    }
+
+    /// A pop by itself, likewise. It sleeps for up to `wait` while the queue is empty.
+    pub fn call_pop(&self, space: &Space, wait: Duration) -> Result<Option<(u64, T)>> {
+        let mut value = T::zeroed();
+        let pop = || queue_calls::call_pop(space, &self.0, bytes_of_mut(&mut value));
+        let priority = queue_calls::call_until_found(space, &self.0, wait, pop)?;
+        Ok(priority.map(|priority| (priority, value)))
+    }
+
+    /// A [`claim`](Self::claim) by itself, likewise. Complete it in a section, as any other.
+    pub fn call_claim(
+        &self,
+        space: &Space,
+        wait: Duration,
+        time_limit: Option<Duration>,
+    ) -> Result<Option<Claim<T>>> {
+        let mut value = T::zeroed();
+        let claim = || queue_calls::call_claim(space, &self.0, bytes_of_mut(&mut value), time_limit);
+        let claimed = queue_calls::call_until_found(space, &self.0, wait, claim)?;
+        Ok(claimed.map(|(priority, ticket)| Claim { priority, value, ticket }))
     }
 
     operations! {

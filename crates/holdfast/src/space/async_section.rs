@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
+use holdfast_wire::Epoch;
 use holdfast_wire::view::restores::Purpose;
 use smallvec::SmallVec;
 
@@ -60,6 +61,8 @@ pub(super) struct InExecutor {
     /// The executor's during a run, and an empty one in between.
     pub workspace: Box<Workspace>,
     pub heap: Arc<Heap>,
+    /// The epoch of the call that runs. Its batch commits only while that lasts.
+    pub caller: Epoch,
 }
 
 /// A section within one of the program's calls that takes several steps. They share one timeout until this is dropped.
@@ -83,15 +86,30 @@ impl Drop for OneCall<'_> {
 /// For calls.
 impl AsyncSection {
     pub(super) fn for_executor(space: Space, port: LanePort, heap: Arc<Heap>) -> AsyncSection {
-        let in_executor = Some(Box::new(InExecutor { workspace: Box::default(), heap }));
+        let in_executor = Some(Box::new(InExecutor { workspace: Box::default(), heap, caller: 0 }));
         AsyncSection { in_executor, ..AsyncSection::new(space, port, Mode::Writing) }
     }
 
     /// Takes the workspace until [`AsyncSection::end_run`].
-    pub(super) fn begin_run(&mut self, workspace: &mut Box<Workspace>) {
+    pub(super) fn begin_run(&mut self, workspace: &mut Box<Workspace>, caller: Epoch) {
         let run = self.in_executor.as_mut().expect("only an executor's section runs others' calls");
         std::mem::swap(&mut run.workspace, workspace);
+        run.caller = caller;
         self.error = None;
+    }
+
+    pub(crate) fn is_in_executor(&self) -> bool {
+        self.in_executor.is_some()
+    }
+
+    /// That of the program for which it runs.
+    pub(crate) fn callers_epoch(&self) -> Epoch {
+        self.in_executor.as_ref().map_or_else(|| self.attempt.epoch(), |run| run.caller)
+    }
+
+    /// Its commit waits for its outcome, as a call's does.
+    pub(crate) fn settle_commit(&mut self) {
+        self.is_call = true;
     }
 
     pub(super) fn end_run(&mut self, workspace: &mut Box<Workspace>, has_succeeded: bool) {

@@ -33,6 +33,7 @@ use holdfast_wire::{Epoch, GroupId, Layout, NodeId};
 
 pub use self::async_section::AsyncSection;
 pub(crate) use self::async_section::OneCall;
+pub(crate) use self::calls::BuiltIn;
 use self::calls::{Calls, refuse_in_body_itself, refuse_in_procedure};
 pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input, refuse_in_body};
 pub use self::heap::{Allocation, Foresight};

@@ -1,5 +1,6 @@
 //! Claims on a queue's jobs, on a real cluster: against a model, and through faults.
 
+mod calls;
 mod faults;
 mod idle;
 mod sync;

@@ -140,6 +140,16 @@ static void many_entries_are_popped_at_once() {
   });
 }
 
+static void a_queues_calls_need_no_section() {
+  const auto queue = ours().run([](Section &section) { return holdfast::Queue<int>::create(section); });
+  for (int nth = 0; nth < 2; ++nth) queue.call_push(ours(), 9 - nth, nth);
+  const auto job = queue.call_claim(ours()).value();
+  CHECK(job.priority == 8 && job.value == 1 && queue.call_pop(ours()).value().first == 9);
+  CHECK(!queue.call_pop(ours(), std::chrono::milliseconds(10)) && !queue.call_claim(ours()));
+  ours().run([&](Section &section) { queue.complete(section, job); });
+  THROWS(holdfast::Invalid, ours().run([&](Section &) { queue.call_push(ours(), 0, 0); }));
+}
+
 static void misuse_throws() {
   const auto gone = ours().run([](Section &section) { return holdfast::Array<int>::create(section, 3); });
   ours().run([=](Section &section) { gone.set(section, 0, 7), gone.destroy(section); });
@@ -155,4 +165,5 @@ static void misuse_throws() {
 
 MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value),
      CASE(an_element_is_located_after_the_commit), CASE(misuse_throws), CASE(many_entries_are_popped_at_once),
+     CASE(a_queues_calls_need_no_section),
      CASE(a_stale_handle_is_refused_where_another_collection_lies), CASE(small_arrays_of_aligned_elements_are_live))

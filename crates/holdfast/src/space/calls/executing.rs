@@ -16,6 +16,7 @@ use std::task::{Context, Poll, Waker};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use holdfast_client::executor::{ExecutorConfig, Geometry, Procedures, Ran, Workspace, execute};
 use holdfast_client::recall_calls;
 use holdfast_transport::spawn_with_stack;
@@ -198,8 +199,8 @@ fn watch_one_runner(
     let watch = Arc::<Watch>::default();
     let (its_space, its_lane, its_watch) = (space.clone(), lane.clone(), watch.clone());
     executing.runners.fetch_add(1, Relaxed);
-    let needs = |offer: &Offer| offer.surroundings.stack_bytes;
-    let stack_bytes = space.0.calls.registry.definitions().offers.iter().map(needs).max().unwrap_or(0);
+    let stack_bytes =
+        space.0.calls.registry.definitions().offers.iter().map(Offer::stack_bytes).max().unwrap_or(0);
     let thread = spawn_with_stack("holdfast-calls", stack_bytes + OWN_STACK_BYTES, move || {
         let _abort = AbortOnPanic;
         run(&its_space, &its_lane, key, its_watch, overran, stack_bytes);
@@ -308,7 +309,7 @@ impl Procedures for Runner {
         let definitions = self.section.space().0.calls.registry.definitions();
         for offer in &definitions.offers[self.offers.len()..] {
             // Its successor will have a stack that is large enough.
-            if offer.surroundings.stack_bytes > self.stack_bytes {
+            if offer.stack_bytes() > self.stack_bytes {
                 self.watch.is_dismissed.store(true, Relaxed);
                 break;
             }
@@ -329,7 +330,8 @@ impl Procedures for Runner {
         let is_unfit =
             pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
         let Offer { procedure, surroundings, .. } = &self.offers[place];
-        let has_callers_conventions = |seen: &mut Sightings| seen.look() == Some(surroundings.conventions);
+        let has_callers_conventions =
+            |seen: &mut Sightings| surroundings.is_none_or(|it| seen.look() == Some(it.conventions));
         // A change is counted late, so the count is taken before the first look and after the last.
         let changes_before = locale_changes();
         if is_unfit
@@ -342,7 +344,7 @@ impl Procedures for Runner {
         self.runs += 1;
         *lock(&self.watch.running) = Some((self.runs, call.id, place));
         let mut output = vec![0; procedure.raw.output_len];
-        self.section.0.begin_run(workspace);
+        self.section.0.begin_run(workspace, call.id.id.epoch);
         let result = procedure.run(&mut self.section, &call.input, &mut output);
         if let Err(error) = &result
             && error.is_retryable()
@@ -359,6 +361,7 @@ impl Procedures for Runner {
         }
         match result {
             _ if exits::has_begun() || !has_callers_conventions(&mut self.sightings) => Ran::Declined,
+            Ok(()) if procedure.is_built_in() => Ran::Succeeded(without_last_zeros(&output)),
             _ if locale_changes() != changes_before => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
@@ -379,6 +382,11 @@ impl Procedures for Runner {
         let has_no_own_calls = || self.section.space().0.calls.executing.own_calls.load(SeqCst) == 0;
         self.watch.is_dismissed.load(Relaxed) || (is_retiring() && has_no_own_calls())
     }
+}
+
+fn without_last_zeros(output: &[u8]) -> Bytes {
+    let zeros = output.as_rchunks().1.iter().rev().take_while(|&&word| word == [0; 8]).count() * 8;
+    Bytes::copy_from_slice(&output[..output.len() - zeros])
 }
 
 impl Geometry for Books {

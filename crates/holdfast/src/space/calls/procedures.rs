@@ -11,12 +11,14 @@ use rand::rngs::OsRng;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::built_in::BuiltIn;
 use super::float_mode::FloatMode;
 use super::surroundings::{self, Surroundings};
 use crate::bodies::{is_in_body, is_in_pools_job, run_as_body};
 use crate::build_id::{identify, identify_alone};
 use crate::{Error, Result, Section};
 
+const BUILT_IN_STACK_BYTES: usize = 1 << 20;
 const MAX_NAME_BYTES: usize = 1024;
 /// Of a failure's words, no more travel back to the caller.
 const MAX_MESSAGE_BYTES: usize = 1024;
@@ -45,6 +47,8 @@ pub(super) enum Sharing {
     OwnThread,
     /// In the executors of processes that have declared the state with this digest.
     SameState(u128),
+    /// In any executor, since it is [the library's](super::built_in).
+    BuiltIn,
 }
 
 impl Sharing {
@@ -119,7 +123,11 @@ pub(crate) fn in_place_of_unknown() -> Error {
 impl Defined {
     /// A call moves only between threads of which this holds, so it computes as its caller would.
     pub fn has_this_threads_float_mode(&self) -> bool {
-        self.float_mode == FloatMode::of_this_thread()
+        self.is_built_in() || self.float_mode == FloatMode::of_this_thread()
+    }
+
+    pub fn is_built_in(&self) -> bool {
+        self.sharing == Sharing::BuiltIn
     }
 
     /// One run. It has failed if its section has, whatever it returns.
@@ -149,6 +157,7 @@ pub(super) struct Registry(RwLock<Definitions>);
 #[derive(Default)]
 pub(super) struct Definitions {
     by_name: FxHashMap<Box<[u8]>, Arc<Defined>>,
+    built_in: Vec<Arc<Defined>>,
     /// Those in which this process has defined a procedure, or sent a call.
     surroundings: Vec<Surroundings>,
     /// Every shared procedure in each of those. It only grows.
@@ -159,13 +168,20 @@ pub(super) struct Definitions {
 #[derive(Clone)]
 pub(super) struct Offer {
     pub procedure: Arc<Defined>,
-    pub surroundings: Surroundings,
+    /// None if any will do.
+    pub surroundings: Option<Surroundings>,
     pub id: ProcedureId,
 }
 
 impl Offer {
     fn of(procedure: &Arc<Defined>, surroundings: Surroundings) -> Option<Offer> {
-        Some(Offer { id: surroundings.id_of(procedure.id?), procedure: procedure.clone(), surroundings })
+        let id = surroundings.id_of(procedure.id?);
+        Some(Offer { id, procedure: procedure.clone(), surroundings: Some(surroundings) })
+    }
+
+    /// What a run needs, beyond the executor's own frames.
+    pub fn stack_bytes(&self) -> usize {
+        self.surroundings.map_or(BUILT_IN_STACK_BYTES, |it| it.stack_bytes)
     }
 }
 
@@ -215,6 +231,36 @@ impl Registry {
         }
         let name = String::from_utf8_lossy(name);
         Err(Error::Invalid(format!("another procedure is already defined as `{name}`")))
+    }
+
+    /// Defines it at its first use.
+    pub fn built_in(&self, procedure: &BuiltIn) -> Arc<Defined> {
+        let id = procedure.id();
+        let find =
+            |definitions: &Definitions| definitions.built_in.iter().find(|it| it.id == Some(id)).cloned();
+        if let Some(defined) = find(&self.definitions()) {
+            return defined;
+        }
+        let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
+        find(definitions).unwrap_or_else(|| {
+            let BuiltIn { body, output_len, .. } = *procedure;
+            let defined = Arc::new(Defined {
+                id: Some(id),
+                raw: RawProcedure {
+                    body: Box::new(body),
+                    output_len,
+                    code: 0,
+                    stays_in_caller: false,
+                    state: None,
+                },
+                sharing: Sharing::BuiltIn,
+                build: None,
+                float_mode: FloatMode::of_this_thread(),
+            });
+            definitions.built_in.push(defined.clone());
+            definitions.offers.push(Offer { procedure: defined.clone(), surroundings: None, id });
+            defined
+        })
     }
 
     pub fn find(&self, name: &[u8]) -> Result<Arc<Defined>> {
