@@ -5,6 +5,7 @@
 //! | [`commit`] | a try has one outcome, whoever tells it | |
 //! | [`stamps`] | a believed stamp is above every time that was known when it was asked for | |
 //! | [`reads`] | spans are true, and tries fall in one serial order that respects real time | `commit`, `stamps` |
+//! | [`pins`] | a read that left before its stamp is not stale, and holds no writer up for ever | `reads`, `stamps` |
 //! | [`cache`] | every cached page is true | `commit`, `stamps` |
 //! | [`lines`] | every cached line is true, and a process sees its own commits | `commit`, `stamps` |
 //! | [`fences`] | what a fenced epoch commits comes before every try that begins after the fence | `commit`, `stamps` |
@@ -33,6 +34,7 @@ pub mod levels;
 pub mod lines;
 pub mod moves;
 pub mod orders;
+pub mod pins;
 pub mod reads;
 pub mod recovery;
 pub mod stamps;
