@@ -7,8 +7,8 @@ use bytes::Bytes;
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
-    BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, Plan, ProcedureId,
-    Read, Refusal, RequestId, ToExecutor, When,
+    BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, PinId, Plan,
+    ProcedureId, Read, Refusal, RequestId, ToExecutor, When,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
@@ -251,7 +251,9 @@ pub(super) struct Questions {
     pub expected_bytes: usize,
     /// They are a writing try's first reads. The coordinator holds them until it has the try's stamp, so the thread sleeps once for both.
     pub needs_stamp: bool,
-    /// Set on the way back: the stamp that they were held for.
+    /// They may leave beside the ask for that stamp instead, and have their lines pinned.
+    pub may_be_early: bool,
+    /// Set on the way back: the try's stamp, if they needed it and it has come.
     pub stamp: Option<Time>,
     /// Running out of time behind another section is a conflict.
     pub may_lose: bool,
@@ -271,6 +273,7 @@ impl Questions {
             gathered: None,
             expected_bytes: 0,
             needs_stamp: false,
+            may_be_early: false,
             stamp: None,
             may_lose: false,
             was_queued: false,
@@ -286,6 +289,15 @@ impl Questions {
         for question in &mut self.questions {
             if let Query::Read(Read { when: When::Latest { at_least, .. }, .. }) = &mut question.query {
                 *at_least = stamp.max(latest_seen).max(*at_least);
+            }
+        }
+    }
+
+    /// Lets the reads leave without the stamp, which the try still needs before it uses their answers.
+    pub fn set_pin(&mut self, pin: PinId) {
+        for question in &mut self.questions {
+            if let Query::Read(read) = &mut question.query {
+                read.pin = Some(pin);
             }
         }
     }
@@ -365,6 +377,11 @@ impl Query {
         if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = self {
             *claim = Claim::Never;
         }
+    }
+
+    /// Extras are not pinned, so the try would have to confirm them. And a cache has no use for a span that ends before the stamp.
+    pub fn may_be_early(&self) -> bool {
+        matches!(self, Query::Read(Read { when: When::Latest { .. }, subscriber: None, extras: None, .. }))
     }
 
     pub fn is_small_read(&self) -> bool {

@@ -1,5 +1,7 @@
 //! How a home's leader gets a stamp. [`Tally`] says when the answers are enough.
 
+use std::time::Duration;
+
 use holdfast_overlay::Tally;
 use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
@@ -30,20 +32,27 @@ impl StampAsk {
 
     /// The stamp, once it is granted and the node's view is as new as the root's was then.
     pub fn poll(&mut self, cx: &mut Host) -> Option<Time> {
+        let stamp = self.poll_stamp(cx.timers.tick, cx);
         match &self.granted {
             Some(grant) if cx.view.version >= grant.view_version => {
                 renew_lease(grant.lease, grant.view_version, cx);
-                return Some(grant.stamp.time());
+                stamp
             }
-            None if cx.clock.now >= self.send_at => {
-                self.send_at = cx.clock.now + cx.timers.tick;
-                let request = RootRequest::AskStamp { ask: self.ask, epoch: None, above: self.above };
-                cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
+            _ => {
+                cx.awaiting_view = true;
+                None
             }
-            _ => {}
         }
-        cx.awaiting_view = true;
-        None
+    }
+
+    /// The stamp, once it is granted. Until then it asks, at this interval.
+    pub fn poll_stamp(&mut self, interval: Duration, cx: &mut Host) -> Option<Time> {
+        if self.granted.is_none() && cx.clock.now >= self.send_at {
+            self.send_at = cx.clock.now + interval;
+            let request = RootRequest::AskStamp { ask: self.ask, epoch: None, above: self.above };
+            cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
+        }
+        self.granted.as_ref().map(|grant| grant.stamp.time())
     }
 }
 

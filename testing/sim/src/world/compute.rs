@@ -154,6 +154,7 @@ impl World {
             added: self.filed.clone(),
             ..Config::new(self.setup.layout.clone(), format!("c{number}"))
         };
+        config.reads_early |= self.setup.always_reads_early;
         config.most_record_bytes = self.setup.most_record_bytes.unwrap_or(config.most_record_bytes);
         let coordinator = Coordinator::new(config, cache.clone(), clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());

@@ -92,6 +92,11 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::AddedLineCached => lines::a_line_that_was_added_to_is_not_kept,
         Bug::MovesUpOnNewerLine => lines::a_try_does_not_move_up_on_a_version_that_it_did_not_read,
         Bug::ReadFromBeforeStamp => lines::a_busy_process_sees_anothers_commit_before_any_notice,
+        Bug::PinIgnored | Bug::SweepKeepsClock => {
+            crate::pins::a_slow_write_to_a_pinned_line_comes_after_the_commits_that_had_returned
+        }
+        Bug::SlotMovesWithPins => crate::pins::a_slot_stays_until_its_pins_have_ended,
+        Bug::PinPastCeiling => crate::pins::a_deposed_leaders_pin_counts_for_nothing,
         Bug::CallRunsBeforeItsStamp => {
             calls::sharing::a_procedure_sees_a_commit_that_its_executor_has_not_heard_of
         }

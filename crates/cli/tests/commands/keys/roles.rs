@@ -99,6 +99,7 @@ impl Raw {
             map_version: grant.map_version,
             batch: None,
             kept: None,
+            pin: None,
             checksum: ops.checksum(),
             ops,
         };

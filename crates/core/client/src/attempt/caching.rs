@@ -79,6 +79,7 @@ impl<P: Port> Try<P> {
                 extents: [Extent::whole(page)][..].into(),
                 subscriber: self.this.slot_map.cache.subscriber(),
                 extras: None,
+                pin: None,
             };
             Question { optional, ..Question::new(self.this.slot_map.home_of(page), Query::Read(read)) }
         });

@@ -105,8 +105,11 @@ impl<P: Port> Try<P> {
         if self.is_read_only || self.this.reads.read().next().is_none() {
             return Ok(());
         }
-        // Its reads hold at its stamp already. But an old stamp does not show that its epoch has lasted.
+        // Its reads hold at its stamp already, or are pinned. But an old stamp does not show that its epoch has lasted.
         let is_old = self.port.now() >= self.this.began + STAMP_LIFE;
+        if !fresh && !is_old && self.this.stamp.is_some() {
+            return Ok(());
+        }
         let stamp = self.stamp(fresh || is_old).await?;
         self.confirm_up_to(stamp).await
     }

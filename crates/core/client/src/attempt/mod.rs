@@ -789,7 +789,7 @@ impl<P: Port> Try<P> {
         };
         warm(&asked.questions, 0..asked.questions.len());
         if let Some(stamp) = asked.stamp {
-            self.this.stats.round_trips += 1;
+            self.this.stats.round_trips += u64::from(!asked.needs_stamp);
             self.take_stamp(stamp);
         }
         self.this.claims_lapse_at = asked.claims_lapse_at;

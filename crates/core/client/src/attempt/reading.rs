@@ -1,7 +1,7 @@
 //! Reading: fetching what is missing, and laying the try's own writes over it.
 //!
 //! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes, which must
-//! hold at its stamp or later, and has [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
+//! hold at its stamp or later unless they are pinned, and has [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{Claim, Extras, FeedCursor, HomeReply, IdleLines, Read, When};
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
-use holdfast_wire::time::Span;
+use holdfast_wire::time::{Span, Time};
 use smallvec::SmallVec;
 
 use super::{Mode, OUT_OF_MEMORY, PAGE_RECORD_BYTES, Progress, Try, UNCHECKED_BYTES};
@@ -365,9 +365,15 @@ impl<P: Port> Try<P> {
                 gathered: Some(buffer),
                 expected_bytes,
                 needs_stamp,
+                may_be_early: needs_stamp && questions.iter().all(|question| question.query.may_be_early()),
                 ..Questions::new(questions)
             };
             let asked = self.ask_once(asked).await?;
+            if asked.needs_stamp {
+                self.stamp(false).await?;
+                // The reads have closed no home to a fence that only the stamp shows.
+                self.note_leaps();
+            }
             let gathered = asked.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());
@@ -453,8 +459,16 @@ impl<P: Port> Try<P> {
             When::Peek => return Err(GARBLED),
         };
         let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes.clone()));
+        // Past its ceiling, the leader may have been deposed before the try began.
+        let is_pinned = data
+            .pinned_within
+            .zip(self.this.stamp)
+            .is_some_and(|(ceiling, stamp)| stamp <= ceiling || planted(Bug::PinPastCeiling));
         for &extent in &data.read.extents {
-            self.this.reads.insert(extent, held, span);
+            match is_pinned {
+                true => self.this.reads.insert_pinned(extent, held, span),
+                false => self.this.reads.insert(extent, held, span),
+            }
             if data.read.subscriber.is_some() {
                 self.cache_lines(data.home, extent, held, span, data.cursor);
             }
@@ -491,12 +505,13 @@ pub struct Data<'a> {
     pub span: Span,
     pub cursor: Option<FeedCursor>,
     pub extras: Option<&'a IdleLines>,
+    pub pinned_within: Option<Time>,
 }
 
 impl Data<'_> {
     #[inline]
     pub fn of(question: &Question) -> Option<Data<'_>> {
-        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, extras, .. })) =
+        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, extras, pinned_within, .. })) =
             (&question.query, &question.answer)
         else {
             return None;
@@ -511,6 +526,7 @@ impl Data<'_> {
             span,
             cursor: *cursor,
             extras: extras.as_deref(),
+            pinned_within: pinned_within.map(|ceiling| ceiling.time()),
         })
     }
 }

@@ -28,6 +28,8 @@ pub struct ReadSet {
     pub span: Span,
     /// The latest start of any piece's span, or of the try's.
     pub newest: Time,
+    /// The try's first. A line joins only if its span reaches this, or if it is pinned.
+    stamp: Time,
     /// No further line joins with a span that ends before this.
     pub leapt_at: Time,
     /// Zero only if no page has a piece.
@@ -59,6 +61,8 @@ struct Piece {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
     Home,
+    /// From a home that accepts no write to it at a time before the try began, though its span may end before the stamp.
+    Pinned,
     Cache,
     /// A home has sent it unasked, so the program may never want it.
     Guess,
@@ -87,6 +91,7 @@ impl Default for ReadSet {
             large: Vec::new(),
             span: ALWAYS,
             newest: Time::ZERO,
+            stamp: Time::ZERO,
             leapt_at: Time::ZERO,
             held_bytes: 0,
             checked_bytes: 0,
@@ -127,6 +132,7 @@ impl ReadSet {
         recycle(&mut self.large);
         self.span = ALWAYS;
         self.newest = Time::ZERO;
+        self.stamp = Time::ZERO;
         self.leapt_at = Time::ZERO;
     }
 
@@ -135,10 +141,10 @@ impl ReadSet {
         self.pages.warm();
     }
 
-    /// No line joins that is not known to hold at `stamp` or later. The first call comes before any line has joined.
+    /// No line joins that is not known to hold at `stamp` or later, unless it is pinned. The first call comes before any line has joined.
     pub fn start_at(&mut self, stamp: Time) {
-        if self.span.from == Time::ZERO {
-            self.span.from = stamp;
+        if self.stamp == Time::ZERO {
+            self.stamp = stamp;
             self.newest = self.newest.max(stamp);
         }
     }
@@ -209,6 +215,11 @@ impl ReadSet {
         self.insert_piece(extent, held, span, Source::Home);
     }
 
+    /// Likewise, with a pin that the try can count on.
+    pub fn insert_pinned(&mut self, extent: Extent, held: Held, span: Span) {
+        self.insert_piece(extent, held, span, Source::Pinned);
+    }
+
     /// Has `copy` append the bytes of `extent`, which is whole lines, and keeps them if it returns their span.
     #[inline]
     pub fn insert_copy(&mut self, extent: Extent, copy: impl FnOnce(&mut Vec<u8>) -> Option<Span>) -> bool {
@@ -239,7 +250,7 @@ impl ReadSet {
         let new = || Page { read: 0, until: Time::MAX, fetches: 0, pieces: SmallVec::new() };
         let page = self.pages.get_or_insert_with(extent.page, new);
         let lines = extent.lines() & !page.fetched();
-        page.fetches = page.fetches.saturating_add(u8::from(source == Source::Home));
+        page.fetches = page.fetches.saturating_add(u8::from(matches!(source, Source::Home | Source::Pinned)));
         if lines != 0 {
             self.held_bytes += size_of::<Page>();
             self.newest = self.newest.max(span.from);
@@ -248,7 +259,7 @@ impl ReadSet {
     }
 
     /// Adds the lines to the read set, and [copies](ReadSet::copy) them. False if some are not at hand, or their span does not meet
-    /// the try's or ends before the leap.
+    /// the try's or ends too early.
     pub fn join(&mut self, extent: Extent, mask: LineMask, into: &mut [u8]) -> bool {
         let Some(page) = self.pages.get_mut(extent.page).filter(|page| mask & !page.fetched() == 0) else {
             return false;
@@ -258,7 +269,8 @@ impl ReadSet {
                 from: self.span.from.max(piece.span.from),
                 until: self.span.until.min(piece.span.until),
             };
-            if span.from > span.until || piece.span.until < self.leapt_at {
+            let is_too_early = piece.span.until < self.stamp && piece.source != Source::Pinned;
+            if span.from > span.until || is_too_early || piece.span.until < self.leapt_at {
                 return false;
             }
             self.span = span;

@@ -20,6 +20,9 @@ pub struct Config {
     pub tries_in_flight: Option<usize>,
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,
+    // Off by default without cells, where a stamp is near and the pins cost more than the wait. See journal/decisions/pins.md.
+    /// Whether a writing try's first reads may leave beside the ask for its stamp. That saves a round trip to the root.
+    pub reads_early: bool,
     /// When a commit may save half a round trip.
     pub direct: Direct,
     /// During a restore, the root gives epochs only to that restore.
@@ -39,6 +42,7 @@ impl Config {
         // Through cells a stamp takes some twenty rounds of a busy lane.
         let stamp_asks_in_flight = if layout.cells > 0 { 24 } else { 8 };
         Config {
+            reads_early: layout.cells > 0,
             layout,
             added: Vec::new(),
             purpose: Purpose::Program,

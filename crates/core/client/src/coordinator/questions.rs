@@ -22,6 +22,7 @@ use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
 use super::router::Router;
+use super::stamper::Stamper;
 use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Questions, Role, Whose};
 
 pub struct Rounds<T> {
@@ -258,7 +259,7 @@ impl<T> Round<T> {
         asked: Questions,
         clock: &Clock,
     ) -> Round<T> {
-        assert!(!asked.needs_stamp, "a read would leave before its try's stamp");
+        assert!(!asked.needs_stamp || asked.may_be_early, "a read would leave before its try's stamp");
         let unanswered = asked.questions.len();
         assert!(
             (1..=MAX_QUESTIONS).contains(&unanswered),
@@ -275,6 +276,16 @@ impl<T> Round<T> {
             queued_at: None,
             queued: Vec::new(),
             deadline,
+        }
+    }
+
+    /// Spares a try whose reads were early another wait, if its stamp has come meanwhile.
+    #[inline]
+    pub fn add_stamp(&mut self, tries: &OpenTries, stamper: &mut Stamper, clock: &Clock) {
+        if self.asked.needs_stamp
+            && let Some(open) = self.caller.and_then(|caller| tries.get(caller.number))
+        {
+            self.asked.stamp = stamper.stamp_for(open.first_ask(), clock.now());
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A read-only try reads a snapshot of the multi-version store as of its stamp, so it waits for one before its first read.
 //! So does a writing try, which must not be shown a state from before it began, and an executor before it runs new calls.
-//! A writing try usually leaves its first reads here to wait in its place.
+//! A writing try usually leaves its first reads here to wait in its place, unless they are [early](super::early_reads).
 
 use holdfast_wire::ids::{Epoch, GroupId};
 use holdfast_wire::time::{Now, Time};

@@ -133,7 +133,10 @@ impl World {
             Message::ToHome(home, HomeRequest::Read(request, read), _) => {
                 let bytes = vec![0; read.extents.iter().map(|it| usize::from(it.len)).sum()].into();
                 let span = Span { from: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps)) };
-                Message::from_home(home, HomeReply::Data { request, bytes, span, cursor: None, extras: None })
+                Message::from_home(
+                    home,
+                    HomeReply::Data { request, bytes, span, cursor: None, extras: None, pinned_within: None },
+                )
             }
             _ => return None,
         })

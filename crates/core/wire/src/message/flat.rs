@@ -12,7 +12,7 @@
 //! | 131, yes | epoch, order, tag, proposal |
 //! | 132, commit | epoch, order, tag, time |
 //!
-//! The optional fields come last, in postcard's encoding. The flags say which of them there are.
+//! The optional fields come last, in postcard's encoding. The flags say which of them there are. Those about pins are of level 3.
 //!
 //! A first byte of 133 begins [one of Raft's messages](super::flat_raft).
 
@@ -68,13 +68,18 @@ impl Message {
                 put!(out, request);
                 put_read(read, out);
             }
-            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor, extras }, voucher) => {
-                let flags = flags([cursor.is_some(), extras.is_some()]);
+            Message::FromHome(
+                home,
+                HomeReply::Data { request, bytes, span, cursor, extras, pinned_within },
+                voucher,
+            ) => {
+                let flags = flags([cursor.is_some(), extras.is_some(), pinned_within.is_some()]);
                 put_head(DATA, home, voucher, out);
                 put!(out, request, flags, span.from.0, span.until.time().0);
                 put_bytes(bytes, out);
                 put_optional(cursor, out);
                 put_optional(extras, out);
+                put_optional(pinned_within, out);
             }
             Message::ToHome(home, HomeRequest::Prepare(prepare), voucher) => {
                 put_head(PREPARE, home, voucher, out);
@@ -169,25 +174,26 @@ fn put_key(key: &TryKey, out: &mut Vec<u8>) {
 }
 
 #[inline]
-fn put_read(Read { when, extents, subscriber, extras }: &Read, out: &mut Vec<u8>) {
+fn put_read(Read { when, extents, subscriber, extras, pin }: &Read, out: &mut Vec<u8>) {
     let no_age = Age { born: Time::ZERO, tie_break: 0 };
     let (manner, time, age) = match *when {
         When::Latest { at_least, age, claim } => (claim as u8, at_least, age),
         When::Snapshot(time) => (SNAPSHOT, time, no_age),
         When::Peek => (PEEK, Time::ZERO, no_age),
     };
-    let flags = flags([subscriber.is_some(), extras.is_some()]);
+    let flags = flags([subscriber.is_some(), extras.is_some(), pin.is_some()]);
     put!(out, flags, manner, time.0, age.born.0, age.tie_break, extents.len() as u32);
     for extent in extents {
         put!(out, extent.page, extent.start, extent.len);
     }
     put_optional(subscriber, out);
     put_optional(extras, out);
+    put_optional(pin, out);
 }
 
 #[inline]
 fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
-    let Prepare { key, age, echo, witness, batch, kept, .. } = prepare;
+    let Prepare { key, age, echo, witness, batch, kept, pin, .. } = prepare;
     let flags = flags([
         echo.is_some(),
         witness.is_some(),
@@ -195,6 +201,7 @@ fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
         kept.is_some(),
         prepare.direct,
         prepare.trails,
+        pin.is_some(),
     ]);
     put_key(key, out);
     put!(out, flags, prepare.after.0, prepare.lease.0, prepare.read_at.0);
@@ -209,6 +216,7 @@ fn put_prepare(prepare: &Prepare, out: &mut Vec<u8>) {
     put_optional(witness, out);
     put_optional(batch, out);
     put_optional(kept, out);
+    put_optional(pin, out);
 }
 
 /// The first is the lowest bit.
@@ -233,7 +241,7 @@ fn put_optional(field: &Option<impl Serialize>, out: &mut Vec<u8>) {
 impl<'p> Fields<'p> {
     #[inline(always)]
     fn read(&mut self) -> Result<Read, Malformed> {
-        let [has_subscriber, has_extras] = self.flags()?;
+        let [has_subscriber, has_extras, has_pin] = self.flags()?;
         let ([manner], time, age) = (self.array()?, self.time()?, self.age()?);
         let when = match (CLAIMS.get(usize::from(manner)), manner) {
             (Some(&claim), _) => When::Latest { at_least: time, age, claim },
@@ -256,24 +264,26 @@ impl<'p> Fields<'p> {
             extents,
             subscriber: self.optional(has_subscriber)?,
             extras: self.optional(has_extras)?,
+            pin: self.optional(has_pin)?,
         })
     }
 
     #[inline(always)]
     fn data(&mut self, share: impl FnOnce(&[u8]) -> Bytes) -> Result<HomeReply, Malformed> {
-        let (request, [has_cursor, has_extras]) = (self.request()?, self.flags()?);
+        let (request, [has_cursor, has_extras, is_pinned]) = (self.request()?, self.flags()?);
         Ok(HomeReply::Data {
             request,
             span: Span { from: self.time()?, until: self.encoded()? },
             bytes: share(self.items(1)?),
             cursor: self.optional(has_cursor)?,
             extras: self.optional(has_extras)?,
+            pinned_within: self.optional(is_pinned)?,
         })
     }
 
     #[inline(always)]
     fn prepare(&mut self, share: impl FnOnce(&[u8]) -> Bytes) -> Result<Prepare, Malformed> {
-        let (key, [has_echo, has_witness, has_batch, has_kept, direct, trails]) =
+        let (key, [has_echo, has_witness, has_batch, has_kept, direct, trails, has_pin]) =
             (self.key()?, self.flags()?);
         let (after, lease, read_at, age) = (self.time()?, self.time()?, self.time()?, self.age()?);
         let [settle_delay, lag_steps] = self.array()?;
@@ -295,6 +305,7 @@ impl<'p> Fields<'p> {
             witness: self.optional(has_witness)?,
             batch: self.optional(has_batch)?,
             kept: self.optional(has_kept)?,
+            pin: self.optional(has_pin)?,
         })
     }
 
@@ -342,7 +353,9 @@ mod tests {
     use super::*;
     use crate::ceiling::Promised;
     use crate::ids::Salt;
-    use crate::message::{Extras, FeedCursor, IdleLines, Participant, Subscriber, Subscription, Witness};
+    use crate::message::{
+        Extras, FeedCursor, IdleLines, Participant, PinId, Subscriber, Subscription, Witness,
+    };
     use crate::space::Lines;
     use crate::time::Now;
 
@@ -368,6 +381,7 @@ mod tests {
             map_version: 24,
             batch: None,
             kept: has(3).then(|| Box::new(Subscription { subscriber, lines: vec![lines] })),
+            pin: has(2).then_some(PinId(37)),
             ops: Ops::new(Bytes::from_static(&[25; 13])),
             checksum: 26,
         };
@@ -377,6 +391,7 @@ mod tests {
             extents: vec![extent; usize::from(mask)].into(),
             subscriber: has(0).then_some(subscriber),
             extras: has(1).then(|| Box::new(Extras { object: extent, lines: [lines; 2] })),
+            pin: has(2).then_some(PinId(38)),
         });
         let data = HomeReply::Data {
             request,
@@ -384,6 +399,7 @@ mod tests {
             span: Span { from: Time(30), until },
             cursor: has(0).then_some(FeedCursor { term: 31, sequence: 32 }),
             extras: has(1).then(|| Box::new(IdleLines { pieces: Vec::new(), until, bytes: vec![33].into() })),
+            pinned_within: has(2).then_some(Promised::forged(Time(39))),
         };
         let decisions = [Decision::Commit(Time(34)), Decision::Abort].map(|it| HomeRequest::Decide(key, it));
         let requests = reads.map(|read| HomeRequest::Read(request, read)).chain(decisions);

@@ -247,6 +247,9 @@ pub enum HomeReply {
         cursor: Option<FeedCursor>,
         /// What the home has found of the read's [`Extras`]. They are not subscribed.
         extras: Option<Box<IdleLines>>,
+        /// Set if the read has got its [pin](Read::pin): the leader's ceiling. The pin is of no use to a try whose stamp is later.
+        #[serde(skip)]
+        pinned_within: Option<Promised>,
     },
     /// Answers a `Confirm` or a `Watch`: the lines have not changed.
     Confirmed {
@@ -391,12 +394,20 @@ pub struct Read {
     pub subscriber: Option<Subscriber>,
     /// Only for the newest bytes.
     pub extras: Option<Box<Extras>>,
+    /// The try has no stamp yet, so the home is to keep writers off these lines until its clock has passed one that is as new.
+    /// From level 3 on, and only in the flat layout.
+    #[serde(skip)]
+    pub pin: Option<PinId>,
 }
+
+/// Names one try's pins. It is drawn at random after the try has begun, so no other try has it, not even a [copy](crate::copies)'s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Read {
     /// For the extents alone.
     pub fn new(when: When, extents: SmallVec<[Extent; 3]>) -> Read {
-        Read { when, extents, subscriber: None, extras: None }
+        Read { when, extents, subscriber: None, extras: None, pin: None }
     }
 }
 
@@ -562,6 +573,9 @@ pub struct Prepare {
     pub batch: Option<Box<BatchPart>>,
     /// Lines that the try writes, and that its cache will keep if it commits.
     pub kept: Option<Box<Subscription>>,
+    /// Ends the try's own [pins](Read::pin) on the pages of `ops`.
+    #[serde(skip)]
+    pub pin: Option<PinId>,
     /// What the try read and wrote at this home alone.
     pub ops: Ops,
     /// Their [checksum](Ops::checksum), as the coordinator made it.

@@ -47,13 +47,11 @@ pub struct Held(VecDeque<(TryKey, Wait)>);
 
 /// Whether the commit may send its other prepares ahead. They take locks, so the stamp must be about to follow.
 pub fn may_trail(commit: &Commit, stamper: &Stamper, clock: &Clock, router: &Router) -> bool {
-    let is_overdue = |asked_at| clock.since(asked_at) > clock.timers().retry;
     router.outbox.uplink.is_some()
         && commit.shares.len() > 1
         && commit.batch.is_empty()
         && commit.ops.len() < LARGE_BYTES
-        && stamper.last_round_trip() <= clock.timers().retry
-        && !stamper.asking_since().is_some_and(is_overdue)
+        && stamper.is_prompt(clock)
 }
 
 impl Held {

@@ -137,8 +137,11 @@ impl<T> Voting<T> {
         clock: &Clock,
         router: &mut Router,
     ) -> TryKey {
-        let Ready { unsent: Unsent { ticket, caller, commit, trailing_ask, deadline, .. }, stamp, lease } =
-            ready;
+        let Ready {
+            unsent: Unsent { ticket, caller, commit, trailing_ask, pin, deadline, .. },
+            stamp,
+            lease,
+        } = ready;
         let Commit { id, salt, is_named, began, read_at, shares, ops, map_version, batch, kept, .. } = commit;
         let result_bytes: usize =
             batch.iter().flat_map(|part| &part.returns).map(|it| it.result.peek().len()).sum();
@@ -197,6 +200,7 @@ impl<T> Voting<T> {
                 map_version,
                 batch: batch.next(),
                 kept: subscription(home, &kept, &router.cache),
+                pin,
                 checksum: ops.checksum(),
                 ops,
             };

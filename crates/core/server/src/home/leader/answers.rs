@@ -181,7 +181,10 @@ impl Source<'_> {
         let cursor = if is_current && held.until == Time::MAX { self.subscribe(read) } else { None };
         let extras = read.extras.as_ref().filter(|_| is_latest);
         let extras = extras.and_then(|extras| self.extras(extras, &read.extents, state, cx)).map(Box::new);
-        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor, extras })
+        let is_pinned =
+            is_latest && read.pin.is_some_and(|owner| self.interests.pins.add(owner, &read.extents));
+        let pinned_within = is_pinned.then(|| state.books.ceiling.cap(Time::MAX));
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor, extras, pinned_within })
     }
 
     /// Subscribes all of a read that has the newest bytes, or none of it. The feed would never list a write that is
@@ -272,7 +275,14 @@ impl Source<'_> {
             bytes.extend_from_slice(state.pages.page(extent.page).read(extent)?);
         }
         let span = Span { from: Time::ZERO, until: Promised::NOTHING };
-        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None, extras: None })
+        Ok(HomeReply::Data {
+            request: waiter.1,
+            bytes: bytes.into(),
+            span,
+            cursor: None,
+            extras: None,
+            pinned_within: None,
+        })
     }
 
     /// Passes once no prepared write covers the extents and nobody is ahead in line for them.

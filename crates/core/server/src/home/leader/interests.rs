@@ -10,6 +10,7 @@ use holdfast_wire::message::{Prepare, SessionId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::{Now, Time};
 
+use super::pins::Pins;
 use super::tries::Tries;
 use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
@@ -29,6 +30,8 @@ pub(super) struct Interests {
     pub executors: Executors,
     /// Advisory too: where calls gather, so that they go to an executor instead of getting in line.
     pub busy: BusyLines,
+    /// Not advisory: the answers to early reads are true only while these keep writers out.
+    pub pins: Pins,
 }
 
 impl Interests {
@@ -41,6 +44,7 @@ impl Interests {
             feed: Feed::new(term, first_sequence, cx.shared.config.feed_changes),
             executors: Executors::new(term),
             busy: BusyLines::new(cx.shared.config.layout.border()),
+            pins: Pins::default(),
         }
     }
 

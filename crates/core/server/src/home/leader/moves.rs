@@ -281,6 +281,13 @@ impl Moves {
             caught_up = !state.pages.is_zeroing(it.slot);
             it.pace.next_at = it.pace.next_at.max(cx.clock.now + cx.timers.tick / 12);
         }
+        // The new home would not know of them. A frozen slot gets no more.
+        let is_pinned = is_frozen
+            && !planted(Bug::SlotMovesWithPins)
+            && leader.interests.pins.pages().any(|page| state.books.ownership_table.slot_of(page) == it.slot);
+        if is_pinned {
+            leader.interests.pins.want_sweep();
+        }
         match it.phase {
             Phase::Streaming { freeze_after }
                 if caught_up
@@ -298,7 +305,10 @@ impl Moves {
                 };
             }
             Phase::Frozen { .. }
-                if caught_up && it.parts.is_empty() && !is_locked(it.slot, leader.locks, state) =>
+                if !is_pinned
+                    && caught_up
+                    && it.parts.is_empty()
+                    && !is_locked(it.slot, leader.locks, state) =>
             {
                 self.give(it, leader, state, cx);
             }

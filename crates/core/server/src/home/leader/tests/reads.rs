@@ -365,6 +365,7 @@ fn no_page_is_subscribed_that_is_locked_or_gone() {
             extents: [word(P)][..].into(),
             subscriber: Some(holdfast_wire::message::Subscriber::of(1)),
             extras: None,
+            pin: None,
         };
         let Some(HomeReply::Data { cursor, .. }) = bench.ask(HomeRequest::Read(1, read)) else {
             panic!("no data")
