@@ -30,7 +30,7 @@ pub fn run(port: u16, pace: &Pace) -> Result<Report> {
     let mut report = Report::new(&measured);
     let left: Vec<u64> = cmd("ZRANGE").arg("queue").arg(0).arg(-1).query(connection)?;
     let sum = left.iter().sum::<u64>() + popped_sum.load(Relaxed);
-    if left.len() as u64 != ENTRIES_FOR_CALLS || sum != (0..next.load(Relaxed)).sum() {
+    if left.len() as u64 != ENTRIES_FOR_CALLS || sum != (0..next.load(Relaxed)).sum::<u64>() {
         report.problems.push("not every entry that was pushed is there, or was popped, exactly once".into());
     }
     Ok(report)
