@@ -85,6 +85,9 @@ pub struct Args {
     /// The system has refused this node memory: only say how much it needs
     #[arg(long, hide = true)]
     only_weigh: bool,
+    /// For tests: replay a directory with more than this while the node runs
+    #[arg(long, hide = true, default_value_t = holdfast_node::REPLAY_FIRST_BYTES)]
+    replay_first_bytes: u64,
     /// The node runs, and is to restart: only say whether this program could take over
     #[arg(long, hide = true, requires = "id")]
     rehearse: bool,
@@ -98,6 +101,9 @@ pub struct Args {
     #[arg(long, hide = true)]
     ignore_term: bool,
 }
+
+/// Set for one start, by the process before it. An earlier release would refuse an argument.
+const REPLAY_FIRST: &str = "HOLDFAST_REPLAY_FIRST";
 
 impl Args {
     fn stop_signals(&self) -> &'static [i32] {
@@ -129,6 +135,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
         only_weighs: args.only_weigh,
+        replay_first_bytes: std::env::var_os(REPLAY_FIRST).map_or(args.replay_first_bytes, |_| u64::MAX),
     };
     if args.rehearse {
         holdfast_node::rehearse(&options)?;
@@ -154,10 +161,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Until now, during the replay, these signals ended the process at once, which is always safe.
     let stop = stop_flag(stop_signals)?;
-    if server.serve(&stop)? == Ending::Restart {
+    let ending = server.serve(&stop)?;
+    if ending != Ending::Stopped {
         tracing::info!(program = %program.display(), "restarting");
         holdfast_transport::log::flush();
-        let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
+        let mut command = Command::new(&program);
+        command.args(std::env::args_os().skip(1)).env_remove(REPLAY_FIRST);
+        if ending == Ending::ReplayFirst {
+            command.env(REPLAY_FIRST, "1");
+        }
+        let error = command.exec();
         return Err(error).with_context(|| format!("cannot restart as {}", program.display()));
     }
     Ok(())

@@ -95,7 +95,9 @@ impl DiskThreads {
                 self.unflushed_bytes += bytes;
                 let _ = self.log.send((batch, records));
             }
-            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => drop(self.reader.send(op)),
+            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
+                drop(self.reader.send(op))
+            }
             op => drop(self.checkpoints.send(op)),
         }
     }

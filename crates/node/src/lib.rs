@@ -64,7 +64,12 @@ pub struct Options {
     pub log_limit_bytes: Option<u64>,
     /// The system has refused the node memory. So its start keeps no page, and fails with [`Error::Memory`].
     pub only_weighs: bool,
+    /// A directory with more than this to replay is replayed while the node runs. See [`REPLAY_FIRST_BYTES`].
+    pub replay_first_bytes: u64,
 }
+
+/// A node replays up to this much before it listens. That takes 2 s on a slow disk, and finds any damage without a second start.
+pub const REPLAY_FIRST_BYTES: u64 = 256 << 20;
 
 /// Why a node could not start, or had to stop. Each message says what the operator should do.
 #[derive(Debug, thiserror::Error)]
@@ -151,6 +156,8 @@ pub enum Ending {
     Stopped,
     /// The operator asked for a restart, the machine was put back to a snapshot, or the path leads to another directory. The caller should start the node again.
     Restart,
+    /// Its replay has met damage, or run out of memory. The caller should start it again, with no bound on [`Options::replay_first_bytes`].
+    ReplayFirst,
 }
 
 fn cores() -> usize {

@@ -82,6 +82,11 @@ impl NoteFile {
         was_older
     }
 
+    /// False if the note is lost, or of a release that kept no tenures. Those are then presumed from what the logs hold.
+    pub fn has_path(&self) -> bool {
+        !self.wanted.last_path.is_empty()
+    }
+
     pub fn record(&mut self, tenures: &Tenures) {
         self.wanted.tenures = self.wanted.tenures.zip(tenures, Option::max);
     }

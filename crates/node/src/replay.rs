@@ -102,6 +102,10 @@ impl Replay for Relay<'_> {
         self.pass(0, move |into| into.checkpoint_damaged(group));
     }
 
+    fn deferred(&mut self, group: GroupId, remains: Remains) {
+        self.pass(0, move |into| into.deferred(group, remains));
+    }
+
     fn set_aside(&mut self, group: GroupId, remains: Remains) {
         self.pass(0, move |into| into.set_aside(group, remains));
     }

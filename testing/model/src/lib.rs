@@ -12,6 +12,7 @@
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
 //! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
+//! | [`replays`] | a replica may vote before it has replayed its disk, though that is old or damaged | `recovery` |
 //! | [`tenures`] | of a node's directories, exactly the current one counts as a whole disk | |
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
@@ -37,6 +38,7 @@ pub mod orders;
 pub mod pins;
 pub mod reads;
 pub mod recovery;
+pub mod replays;
 pub mod stamps;
 pub mod tenures;
 pub mod timelines;

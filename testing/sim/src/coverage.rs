@@ -50,6 +50,8 @@ pub enum Seen {
     DamagedDisk,
     /// A disk rotted under a running node.
     LatentDamage,
+    /// Disks rotted while all nodes were down.
+    RotWhileDown,
     /// All of a group's voters had damaged disks at once.
     EveryCopyDamaged,
     /// A disk refused to read some blocks.
@@ -152,6 +154,12 @@ pub enum Seen {
     ReplicasCompared,
     /// A read met a cold page. Only runs that evict pages have any.
     PageFault,
+    /// A replica was admitted while it still replayed its disk.
+    VotedWhileReplaying,
+    /// Such a replica was elected.
+    ElectedWhileReplaying,
+    /// A replay met damage after its node had begun to run.
+    DamageFoundLate,
     // Calls, which only some kinds of run make.
     /// A call that ran in its caller's thread was turned away from a busy line.
     CallMetBusyLine,
@@ -182,6 +190,10 @@ pub enum Seen {
 }
 
 impl Seen {
+    /// Only a run in which nodes replay while they run can reach these.
+    pub const OF_REPLAYS: [Seen; 3] =
+        [Seen::VotedWhileReplaying, Seen::ElectedWhileReplaying, Seen::DamageFoundLate];
+
     /// Whether only a run that makes calls can reach it.
     pub fn needs_calls(self) -> bool {
         self as usize >= Seen::CallMetBusyLine as usize
@@ -204,9 +216,10 @@ impl Coverage {
         self.0[seen as usize] += 1;
     }
 
-    /// What was never counted, and so was not tested. Calls and page faults are left out.
+    /// What was never counted, and so was not tested. Calls, page faults and deferred replays are left out.
     pub fn never_seen(&self) -> Vec<Seen> {
         Seen::iter()
+            .filter(|seen| !Seen::OF_REPLAYS.contains(seen))
             .filter(|&seen| self[seen] == 0 && !seen.needs_calls() && seen != Seen::PageFault)
             .collect()
     }

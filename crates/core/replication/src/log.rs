@@ -60,6 +60,16 @@ impl Log {
         self.entries.push_back(entry);
     }
 
+    /// Takes back the entries up to its base, from a log that has that entry.
+    pub fn prepend(&mut self, earlier: &Log) {
+        let count = (self.base.index - earlier.base.index) as usize;
+        for entry in earlier.entries.range(..count).rev() {
+            self.bytes += size_of_entry(entry);
+            self.entries.push_front(entry.clone());
+        }
+        self.base = earlier.base;
+    }
+
     /// Drops the entries up to `unwanted`, and further ones while over budget, but none after `limit`.
     pub fn trim(&mut self, unwanted: u64, limit: u64, budget_bytes: usize) {
         while let Some(entry) = self.entries.front()

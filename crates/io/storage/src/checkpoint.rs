@@ -113,7 +113,10 @@ impl Checkpoints {
                 }
                 Ok(None)
             }
-            DiskOp::Append { .. } | DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => {
+            DiskOp::Append { .. }
+            | DiskOp::Read { .. }
+            | DiskOp::ReadChunks { .. }
+            | DiskOp::Replay { .. } => {
                 unreachable!("the log and its reader do these")
             }
         }

@@ -317,7 +317,7 @@ impl Keeper {
         let has_made_way = self.has_made_way(ledger);
         let is_short = is_out_of_room || (budget.is_in_the_way(ledger) && !has_made_way);
         ledger.has_failed_checkpoint &= is_short;
-        let due = self.checkpoint_due(ledger, budget, is_short);
+        let due = self.checkpoint_due(ledger, budget, is_short).filter(|_| !ledger.is_replaying);
         let fitting = due.filter(|&group| budget.has_room_for(ledger, group));
 
         // Room that logs have taken is about to come back, and writers need only wait, however long a checkpoint takes.

@@ -11,7 +11,7 @@ use holdfast_wire::room::{Demand, DiskRoom};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::catalogue::{Base, Catalogue, Place};
+use crate::catalogue::{Base, Catalogue, Place, Spot};
 use crate::end::Recorder;
 use crate::names::{Name, SegmentNumber};
 use crate::neighbours::Note;
@@ -77,6 +77,8 @@ pub(crate) struct Ledger {
     /// The mean size of the flushes in the last segment that was filled.
     pub mean_flush_bytes: u64,
     pub waiting: Option<Waiting>,
+    /// The replay was [deferred](crate::deferred), and has yet to reach the log's end. No group can write a checkpoint meanwhile.
+    pub is_replaying: bool,
     /// The keeper may have work.
     pub untended: bool,
     pub usage: Usage,
@@ -95,6 +97,11 @@ impl Ledger {
 
     pub fn log_bytes(&self) -> u64 {
         self.written.iter().map(|segment| segment.bytes).sum::<u64>() + self.spare_bytes()
+    }
+
+    /// Where the flushed frames end.
+    pub fn end(&self) -> Spot {
+        Spot { segment: self.written.back().map_or(0, |head| head.number), offset: self.head_offset }
     }
 
     /// What the head segment has left.

@@ -56,7 +56,7 @@ impl Name {
 }
 
 /// What a directory holds, with each file's length.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Listing {
     pub segments: BTreeMap<SegmentNumber, u64>,
     pub checkpoints: BTreeMap<FileId, u64>,

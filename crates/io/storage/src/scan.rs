@@ -209,7 +209,7 @@ pub(crate) fn walk(
     Ok(expected)
 }
 
-fn visit_cells(
+pub(crate) fn visit_cells(
     cells: &[(Kind, &[u8])],
     spot: Spot,
     visit: &mut impl FnMut(Found<'_>) -> Result<()>,

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::budget::Config;
 use crate::checkpoint::{self, Checkpoints};
+use crate::deferred::defer;
 use crate::disk::Disk;
 use crate::end::Recorder;
 use crate::error::{Doing, Result};
@@ -49,11 +50,27 @@ impl Storage {
         config: Config,
         into: &mut dyn Replay,
     ) -> Result<Storage> {
+        Storage::open_within(disk, identity, config, u64::MAX, into)
+    }
+
+    /// The same, but a replay of over `most_bytes` is [deferred](Replay::deferred), unless the end record shows damage.
+    pub fn open_within(
+        disk: impl Disk + 'static,
+        identity: Identity,
+        config: Config,
+        most_bytes: u64,
+        into: &mut dyn Replay,
+    ) -> Result<Storage> {
         let directory = identity.directory(Arc::new(disk));
         let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
         let reading = directory.for_a_start();
-        let Replayed { catalogue, holes, tail, known, earlier } = replay(&reading, &listing, into)?;
+        let deferred = defer(&reading, &listing, most_bytes, into)?;
+        let is_replaying = deferred.is_some();
+        let Replayed { catalogue, holes, tail, known, earlier } = match deferred {
+            Some(outlined) => outlined,
+            None => replay(&reading, &listing, into)?,
+        };
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }
@@ -79,7 +96,8 @@ impl Storage {
         }
 
         let written = listing.segments.iter().map(|(&number, &bytes)| Segment { number, bytes });
-        let mut ledger = Ledger { catalogue, written: written.collect(), next_number, ..Ledger::default() };
+        let mut ledger =
+            Ledger { catalogue, written: written.collect(), next_number, is_replaying, ..Ledger::default() };
         ledger.log = known.as_ref().map_or(next_number, |known| known.recorder.log);
         let mut unnamed = Vec::new();
         for (&file, &bytes) in &listing.checkpoints {
@@ -90,6 +108,10 @@ impl Storage {
             {
                 // The base that names it may lie behind the unknown end. A known end has all bases, however damaged the log is.
                 ledger.kept.insert(Name::Checkpoint(file), bytes);
+            } else if is_replaying {
+                // Freeing a large file takes long, so the keeper does it.
+                ledger.checkpoint_bytes.insert(file, bytes);
+                ledger.obsolete.push(file);
             } else {
                 unnamed.push(Name::Checkpoint(file));
             }
@@ -115,7 +137,8 @@ impl Storage {
             _ => ledger.written.back().map_or(0, |segment| segment.bytes),
         };
         let mut head = None;
-        for segment in &ledger.written {
+        let recorded_segments = if is_replaying { ledger.written.len().saturating_sub(2) } else { 0 };
+        for segment in ledger.written.iter().skip(recorded_segments) {
             head.insert(Head::open(&directory, *segment, ledger.head_offset)?).flush()?;
         }
         for (known, _) in &earlier {
@@ -172,7 +195,9 @@ impl Storage {
                 self.log.append(batch, records);
                 Ok(None)
             }
-            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => Ok(Some(self.recall.perform(op))),
+            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
+                Ok(Some(self.recall.perform(op)))
+            }
             op => self.checkpoints.perform(op),
         }
     }

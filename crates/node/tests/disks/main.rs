@@ -4,6 +4,7 @@ mod devices;
 mod directories;
 mod everywhere;
 mod load;
+mod replays;
 mod restarts;
 
 use std::fs;

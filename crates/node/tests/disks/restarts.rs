@@ -19,10 +19,10 @@ use crate::load::{Load, SECTION_BYTES};
 use crate::{LOG_LIMIT_BYTES, NODES, files, running_cluster, wait_until};
 
 /// Enough sections for every group to be checkpointed, and the log before that to be trimmed.
-const LAP: u64 = LOG_LIMIT_BYTES / SECTION_BYTES;
+pub const LAP: u64 = LOG_LIMIT_BYTES / SECTION_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Empty,
     OldCopy,
     DamagedLog,
@@ -32,7 +32,7 @@ enum Fault {
 
 impl Fault {
     /// Kills the node and spoils its directory.
-    fn strike(self, cluster: &mut Cluster, node: u32) {
+    pub fn strike(self, cluster: &mut Cluster, node: u32) {
         cluster.kill(node);
         let dir = cluster.dir(node);
         match self {
@@ -75,7 +75,7 @@ fn is_sound(dir: &Path) -> bool {
 }
 
 /// Copies the directory of a node that goes on living.
-fn take_copy(cluster: &Cluster, node: u32) {
+pub fn take_copy(cluster: &Cluster, node: u32) {
     let copy = cluster.dir(node).with_extension("old");
     fs::create_dir(&copy).unwrap();
     cluster.pause(node);
@@ -201,6 +201,7 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         memory_budget_bytes: None,
         log_limit_bytes: None,
         only_weighs: false,
+        replay_first_bytes: holdfast_node::REPLAY_FIRST_BYTES,
     };
     let mut server = Server::start(options).unwrap();
     let (kernel, log) = UnixDatagram::pair().unwrap();

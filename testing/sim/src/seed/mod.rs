@@ -67,6 +67,8 @@ pub struct Options {
     pub steps: bool,
     /// Pages keep being evicted, and reads wait for their page-ins.
     pub paging: bool,
+    /// Nodes replay their disks while they run, some of them slowly, and so find damage late.
+    pub replays: bool,
     /// See `restores`.
     pub restores: bool,
     /// See `copies`.
@@ -139,6 +141,7 @@ pub fn run(seed: u64, options: Options) -> Run {
         load.scribblers = load.scribblers.max((seed / 4 % 2) as u16);
     }
     setup.page_in_delay = options.paging.then_some(setup.disk_latency);
+    setup.replay_step = options.replays.then_some(setup.chunk_bytes as Micros * 4);
     let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
     if options.paging {
         world.keep_evicting(20 * MILLI + 16 * setup.disk_latency);

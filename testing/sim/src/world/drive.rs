@@ -26,6 +26,14 @@ pub struct Drive {
     pub slow_until: Micros,
     /// A bit of these bytes flips in each entry that has them, before the disk's own checksums are made.
     pub spoils: Option<[u8; 8]>,
+    /// No step of a deferred replay ends while this is set.
+    pub stalls_replay: bool,
+    /// What each such step takes.
+    pub(super) replay_step: Micros,
+    /// The last replay has failed, so the next start defers none.
+    pub(super) replays_first: bool,
+    /// The steps that were asked for; the first is under way.
+    replay_ops: VecDeque<DiskOp>,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier incarnation is known.
     pub(super) incarnation: u64,
@@ -41,6 +49,7 @@ pub struct Drive {
 pub(super) enum Chore {
     Flush,
     File,
+    Replay,
     Tend,
 }
 
@@ -53,6 +62,10 @@ impl Drive {
             stalled_until: 0,
             slow_until: 0,
             spoils: None,
+            stalls_replay: false,
+            replay_step: 0,
+            replays_first: false,
+            replay_ops: VecDeque::new(),
             storage: None,
             incarnation: 0,
             flushing: false,
@@ -64,8 +77,12 @@ impl Drive {
 
     /// The ones that are under way.
     pub(super) fn chores(&self) -> Vec<Chore> {
-        let all =
-            [(Chore::Tend, true), (Chore::Flush, self.flushing), (Chore::File, !self.file_ops.is_empty())];
+        let all = [
+            (Chore::Tend, true),
+            (Chore::Flush, self.flushing),
+            (Chore::File, !self.file_ops.is_empty()),
+            (Chore::Replay, !self.replay_ops.is_empty()),
+        ];
         all.into_iter().filter_map(|(chore, is_on)| is_on.then_some(chore)).collect()
     }
 
@@ -81,6 +98,7 @@ impl Drive {
     pub(super) fn stop(&mut self, now: Now, changes: u64) -> bool {
         self.incarnation += 1;
         self.stalls_checkpoints = false;
+        self.replay_ops.clear();
         (self.flushing, self.failing) = (false, false);
         self.disk.fail_after(changes);
         let mut file_ops = std::mem::take(&mut self.file_ops).into_iter();
@@ -96,6 +114,10 @@ impl Drive {
         match chore {
             Chore::File => {
                 Ok(Vec::from_iter(storage.submit(self.file_ops.pop_front().expect("one is queued"))?))
+            }
+            Chore::Replay if self.stalls_replay => Ok(Vec::new()),
+            Chore::Replay => {
+                Ok(Vec::from_iter(storage.submit(self.replay_ops.pop_front().expect("one is queued"))?))
             }
             // Housekeeping must not let a slow disk flush early.
             Chore::Tend if self.flushing => storage.keeper.tend(now),
@@ -150,9 +172,13 @@ impl World {
             return;
         }
         let DiskOp::Append { batch, mut records } = op else {
-            drive.file_ops.push_back(op);
-            if drive.file_ops.len() == 1 {
-                self.begin_chore(node, Chore::File);
+            let (queue, chore) = match op {
+                DiskOp::Replay { .. } => (&mut drive.replay_ops, Chore::Replay),
+                _ => (&mut drive.file_ops, Chore::File),
+            };
+            queue.push_back(op);
+            if queue.len() == 1 {
+                self.begin_chore(node, chore);
             }
             return;
         };
@@ -179,9 +205,10 @@ impl World {
     }
 
     pub(super) fn begin_chore(&mut self, node: NodeId, chore: Chore) {
-        let Drive { latency, stalled_until, incarnation, .. } = *self.drive(node);
+        let Drive { latency, stalled_until, incarnation, replay_step, .. } = *self.drive(node);
         let takes = match chore {
             Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
+            Chore::Replay => replay_step,
             _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
             _ => latency,
         };
@@ -190,6 +217,17 @@ impl World {
             self.drive(node).slow_until = self.drive(node).slow_until.max(ends_at);
         }
         self.schedule(ends_at, Event::Disk { node, incarnation, chore });
+    }
+
+    fn note_replaying(&mut self, id: NodeId) {
+        let Some(node) = self.machines[id as usize].node.as_ref() else { return };
+        for (_, is_elected) in node.replaying_voters() {
+            self.coverage.note(if is_elected {
+                Seen::ElectedWhileReplaying
+            } else {
+                Seen::VotedWhileReplaying
+            });
+        }
     }
 
     pub(super) fn do_chore(&mut self, node: NodeId, incarnation: u64, chore: Chore) {
@@ -207,8 +245,11 @@ impl World {
                 return self.kill(Peer::Node(node), Death::Killed);
             }
         };
-        if chore == Chore::Tend || chore == Chore::File && !machine.drive.file_ops.is_empty() {
+        if chore != Chore::Flush && machine.drive.chores().contains(&chore) {
             self.begin_chore(node, chore);
+        }
+        if chore == Chore::Replay {
+            self.note_replaying(node);
         }
         for event in events {
             if matches!(event, DiskEvent::Scrubbed(scrub) if scrub.unhealed > 0) {

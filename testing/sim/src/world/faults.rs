@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::trace::Brief;
 use super::{Chore, Process, World};
-use crate::{Micros, Seen};
+use crate::{Micros, Seen, spread};
 
 /// How far a dying node may still get with the writes that it had queued.
 const MAX_LAST_CHANGES: u64 = 6;
@@ -41,7 +41,14 @@ impl World {
         config.may_found = !self.has_markers && !self.is_salvage;
         let identity = self.identity(id);
         let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
-        let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
+        let may_defer = !std::mem::take(&mut machine.drive.replays_first) && !self.is_salvage;
+        let mut most_bytes = u64::MAX;
+        if let Some(longest) = self.setup.replay_step.filter(|_| may_defer) {
+            machine.drive.replay_step = spread(&mut self.rng, longest.div_ceil(32), longest);
+            most_bytes = 0;
+        }
+        let disk = machine.drive.disk.clone();
+        let storage = Storage::open_within(disk, identity, self.setup.storage, most_bytes, &mut restore);
         let storage = storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}"));
         restore.name_directory(|fresh| storage.directory_id(fresh));
         let node = machine.node.insert(restore.finish(machine.process.clock.read(self.now))?);

@@ -132,8 +132,26 @@ impl World {
         }
     }
 
+    fn start_again_to_replay_first(&mut self, node: NodeId) {
+        let damage = [Seen::DamagedDisk, Seen::LatentDamage, Seen::RotWhileDown, Seen::ReadErrors];
+        assert!(
+            damage.iter().any(|&it| self.coverage[it] > 0)
+                || self.expected_ending == Some(Ending::ReplayFailed),
+            "n{node}'s replay fails on a sound disk"
+        );
+        self.coverage.note(Seen::DamageFoundLate);
+        self.kill(Peer::Node(node), Death::Killed);
+        self.drive(node).replays_first = true;
+        if let Err(lack) = self.try_start(node) {
+            self.say(format_args!("*** n{node} stays down: {lack:?}"));
+        }
+    }
+
     pub(super) fn end_if_it_must(&mut self, node: NodeId) {
         let Some(ending) = self.node(node).and_then(|node| node.ending()) else { return };
+        if ending == Ending::ReplayFailed {
+            return self.start_again_to_replay_first(node);
+        }
         let registered_at = |machine: &Machine| machine.node.as_ref().and_then(Node::registered_at);
         let own = registered_at(&self.machines[node as usize]);
         let is_the_older =

@@ -56,7 +56,7 @@ impl Trace {
             DiskOp::Seal { file } | DiskOp::Discard { file } => self.absorb(file),
             DiskOp::Read { group, from, most_bytes } => self.absorb((group, from, most_bytes)),
             DiskOp::ReadChunks { file, offset, .. } => self.absorb((file, offset)),
-            DiskOp::ForgetUnreadable => {}
+            DiskOp::Replay { .. } | DiskOp::ForgetUnreadable => {}
         }
     }
 
@@ -195,6 +195,9 @@ impl fmt::Display for Brief<&DiskEvent> {
                 write!(f, "read {} entries of {} from {from}", entries.len(), Brief(*group))
             }
             DiskEvent::ChunksRead { chunks, rest, .. } => write!(f, "read {} chunks, {rest:?}", chunks.len()),
+            DiskEvent::Replayed { parts, progress } => {
+                write!(f, "replayed {} parts, {progress:?}", parts.len())
+            }
             other => write!(f, "{other:?}"),
         }
     }

@@ -7,6 +7,8 @@ pub enum Ending {
     Replaced,
     /// Its machine was put back to a snapshot: the kernel says so, or its peers have seen it do what it does not remember. It must start afresh.
     RolledBack,
+    /// A replay that was deferred has met damage, or run out of memory. The next start must replay before it listens.
+    ReplayFailed,
 }
 
 /// Each stays raised for as long as the process runs.

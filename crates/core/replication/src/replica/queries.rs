@@ -32,6 +32,8 @@ impl<M: StateMachine> Replica<M> {
             && group.changed_at >= own.changed_at
             && !group.is_unconfirmed()
             && self.halt.is_none()
+            // It may not know its last members yet.
+            && !self.is_replaying()
     }
 
     /// The term in which the machine leads, if it does.
@@ -158,8 +160,8 @@ impl<M: StateMachine> Replica<M> {
             (Mode::Halted, _) => Standing::Halted,
             (Mode::Orphan, _) => Standing::Lost,
             _ if self.recovery.is_lost() && !is_led => Standing::Lost,
-            (Mode::Loading, _) | (_, false) if is_led => Standing::CatchingUp,
-            (Mode::Loading, _) | (_, false) => Standing::Probing,
+            (Mode::Loading | Mode::Replaying, _) | (_, false) if is_led => Standing::CatchingUp,
+            (Mode::Loading | Mode::Replaying, _) | (_, false) => Standing::Probing,
             _ if self.machine.is_serving() => Standing::Leading,
             _ if self.core.is_leader() => Standing::Elected,
             _ => Standing::Following,

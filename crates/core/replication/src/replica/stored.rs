@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, Members, Remains};
+use holdfast_wire::disk::{Entry, Members, Record, Remains};
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::space::PageNo;
 
+use super::LooseEntries;
 use super::repair::{Damage, Draft, Mending};
-use super::{LooseEntries, membership};
+use super::replay::{Replay, apply_entries};
 use crate::consensus::HardState;
 use crate::host::Host;
 use crate::log::Log;
@@ -32,6 +34,7 @@ pub struct Stored<M> {
     pub loose: LooseEntries,
     /// Why it has halted, if it has.
     pub divergence: Option<Divergence>,
+    pub(super) replay: Option<Box<Replay>>,
 }
 
 impl<M: StateMachine> Stored<M> {
@@ -102,7 +105,29 @@ impl<M: StateMachine> Stored<M> {
             damage: None,
             loose: LooseEntries::new(),
             divergence: None,
+            replay: None,
         }
+    }
+
+    /// In place of all that follows the base: the replica starts from the log's outline, and is [replayed](super::replay) as it runs.
+    pub fn defer(&mut self, Remains { outline, state, .. }: Remains) {
+        let replay = Replay::new(self.log.clone(), self.members.clone(), outline.last.index);
+        self.replay = Some(Box::new(replay));
+        self.applied = self.applied.max(outline.commit);
+        let position = |index| outline.position(index).expect("the outline reaches from the base to its end");
+        self.log.reset(position(self.applied));
+        for index in self.applied + 1..=outline.last.index {
+            self.log.put(Entry { at: position(index), reconfigures: false, data: Bytes::new() });
+        }
+        if let Some(Record::State { term, vote, blank, .. }) = state {
+            self.state = HardState { term, vote, commit: self.applied };
+            self.blank = blank;
+        }
+    }
+
+    /// Whether its replay is [deferred](Stored::defer).
+    pub fn is_deferred(&self) -> bool {
+        self.replay.is_some()
     }
 
     /// Returns false if the chunk is malformed.
@@ -136,13 +161,7 @@ impl<M: StateMachine> Stored<M> {
         if commit > self.log.last().index {
             return false;
         }
-        for entry in self.log.after(self.applied).take_while(|entry| entry.at.index <= commit) {
-            if entry.reconfigures {
-                self.members = membership::decode(&entry.data);
-            } else {
-                self.machine.apply(entry, cx);
-            }
-        }
+        apply_entries(&self.log, self.applied, commit, &mut self.members, &mut self.machine, cx);
         self.applied = self.applied.max(commit);
         self.log.trim(0, self.applied, cx.budget.log_bytes);
         self.state = HardState { term, vote, commit: self.applied };

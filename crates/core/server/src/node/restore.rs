@@ -15,6 +15,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::trust::DirectoryId;
 
 use super::Node;
+use super::replay::{recalled_epoch, set_ration};
 use crate::config::Config;
 use crate::host::{Host, log_budget_bytes, new_host};
 use crate::machine::{Replica, Stored};
@@ -79,7 +80,8 @@ impl Restore {
 
     /// A memory limit that would do for what was replayed, by the sizing rule.
     pub fn needed_bytes(&mut self) -> u64 {
-        self.groups.values_mut().for_each(|stored| set_ration(stored, None));
+        let replayed = self.groups.values_mut().filter(|stored| !stored.is_deferred());
+        replayed.for_each(|stored| set_ration(&mut stored.machine, None));
         self.cx.shared.config.memory_needed_for(self.ration.needed_pages() * PAGE_MEMORY_BYTES)
     }
 
@@ -93,9 +95,8 @@ impl Restore {
             });
         }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
-        let homes = self.groups.values_mut().filter_map(|stored| stored.machine.as_home());
-        let epochs = homes.map(|home| home.state.get().books.ledgers.late_epoch());
-        self.cx.inputs.identity.recalled_epoch = epochs.max().unwrap_or_default();
+        let machines = self.groups.values_mut().map(|stored| &mut stored.machine);
+        self.cx.inputs.identity.recalled_epoch = recalled_epoch(machines);
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
             self.cx.inputs.health.has_remains = true;
@@ -110,14 +111,11 @@ impl Restore {
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
-        Ok(Node::new(self.cx, replicas, now))
-    }
-}
-
-/// The entries so far are applied first.
-fn set_ration(stored: &mut Stored, ration: Option<Ration>) {
-    if let Some(home) = stored.machine.as_home() {
-        home.state.get().pages.set_ration(ration);
+        let mut node = Node::new(self.cx, replicas, now);
+        if node.is_replaying() {
+            node.begin_replay(self.ration);
+        }
+        Ok(node)
     }
 }
 
@@ -147,7 +145,7 @@ impl Replay for Restore {
         let fits = match (record, self.groups.get_mut(&group)) {
             (Record::Base { at, members, .. }, _) => {
                 let mut stored = Stored::from_base(group, at, *members, &self.cx);
-                set_ration(&mut stored, Some(self.ration.clone()));
+                set_ration(&mut stored.machine, Some(self.ration.clone()));
                 self.groups.insert(group, stored);
                 // Storage hands over all bases before any entry.
                 let share_bytes = log_budget_bytes(&self.cx.shared.config, self.groups.len());
@@ -198,6 +196,10 @@ impl Replay for Restore {
         self.spoilt.insert(group);
     }
 
+    fn deferred(&mut self, group: GroupId, remains: Remains) {
+        self.groups.get_mut(&group).expect("its base came first").defer(remains);
+    }
+
     fn set_aside(&mut self, group: GroupId, remains: Remains) {
         let lost = self.lost_pages.remove(&group).unwrap_or_default();
         let has_checkpoint = !self.spoilt.remove(&group);
@@ -205,7 +207,7 @@ impl Replay for Restore {
         self.cx.inputs.health.has_remains |= remains.outline.last.index > 0;
         self.groups.get(&group).inspect(|stored| recall_history(stored, &mut self.cx));
         let mut salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
-        salvaged.iter_mut().for_each(|(stored, _)| set_ration(stored, None));
+        salvaged.iter_mut().for_each(|(stored, _)| set_ration(&mut stored.machine, None));
         self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &mut self.cx));
     }
 }

@@ -195,6 +195,7 @@ impl Nemesis {
             let was = std::mem::replace(&mut after[node as usize], Survey::of(world, node, &disk));
             if is_all_intact_somewhere(&voters, &before, &after) {
                 world.say(format_args!("*** n{node}'s disk is damaged"));
+                world.coverage.note(Seen::RotWhileDown);
                 world.drive(node).disk = disk;
             } else {
                 after[node as usize] = was;

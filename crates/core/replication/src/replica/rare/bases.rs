@@ -5,6 +5,7 @@ use holdfast_wire::disk::{FileId, Members, Record};
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::{ReplicaBody, ReplicaMessage};
 use holdfast_wire::room::RoomNote;
+use holdfast_wire::space::PAGE_BYTES;
 
 use crate::consensus::Kind;
 use crate::host::Host;
@@ -41,7 +42,11 @@ impl<M: StateMachine> Replica<M> {
                 self.receiver.abandon(&self.core, cx);
                 return self.core.send(from, ReplicaBody::CopyRefused { copy }, cx);
             }
-            let old_pages = self.machine.pages() + self.salvaged_pages();
+            let mut old_pages = self.machine.pages() + self.salvaged_pages();
+            if self.is_replaying() && !self.core.policy.is_small {
+                // Its machine is still growing, so no second one fits beside it.
+                old_pages += 1 + (cx.budget.doubled_bytes / PAGE_BYTES) as u64;
+            }
             self.receiver.handle_part(&self.core, old_pages, from, part, cx);
         }
     }
@@ -62,6 +67,7 @@ impl<M: StateMachine> Replica<M> {
         let (machine, Sealed { file, at, members }) = self.receiver.take(&self.core, cx);
         self.checkpointer.abandon(&mut self.machine, &mut cx.disk);
         self.core.outruns = 0;
+        self.core.replay = None;
         // What it has found of its former state says nothing of this one.
         self.comparison = Comparison::default();
         self.core.loader = machine.is_none().then(|| Loader::begin(file, cx));

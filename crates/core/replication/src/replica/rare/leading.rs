@@ -1,5 +1,6 @@
 //! Taking and losing the lead, and changing the members.
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::Members;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::NodeId;
@@ -61,6 +62,7 @@ impl<M: StateMachine> Replica<M> {
         } else if self.leading.is_none()
             && self.core.raft.has_applied_in_this_term()
             && !self.awaits_marker(cx)
+            && (!self.is_replaying() || planted(Bug::ReplayingReplicaServes))
         {
             tracing::info!(group = %self.core.group, term, "elected");
             assert!(!self.durability.needs_base(), "a leader logs what it appends");
@@ -82,7 +84,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// The markers may have come to name its directory.
     pub fn handle_marked(&mut self, cx: &mut Host<M::Shared>) {
-        if matches!(self.mode(cx), Mode::Normal | Mode::Loading) {
+        if matches!(self.mode(cx), Mode::Normal | Mode::Loading | Mode::Replaying) {
             self.notice_own_admission(cx);
             self.sync_role(cx);
         }

@@ -1,0 +1,82 @@
+//! A node that runs while it reads its replicas' states from the disk.
+
+use holdfast_pages::Ration;
+use holdfast_wire::disk::{DiskOp, ReplayPart, ReplayProgress};
+use holdfast_wire::ids::{Epoch, GroupId};
+
+use super::{Ending, Node};
+use crate::machine::{Machine, Replica};
+
+/// Each step takes the node's thread about a millisecond, and a round takes these at most.
+const CHUNKS_PER_STEP: usize = 4;
+const STEPS_IN_FLIGHT: usize = 4;
+
+/// The entries so far are applied first.
+pub(super) fn set_ration(machine: &mut Machine, ration: Option<Ration>) {
+    if let Some(home) = machine.as_home() {
+        home.state.get().pages.set_ration(ration);
+    }
+}
+
+/// The latest epoch that any of the homes remembers.
+pub(super) fn recalled_epoch<'a>(machines: impl Iterator<Item = &'a mut Machine>) -> Epoch {
+    let homes = machines.filter_map(Machine::as_home);
+    homes.map(|home| home.state.get().books.ledgers.late_epoch()).max().unwrap_or_default()
+}
+
+impl Node {
+    /// Whether some replica's state is still being read from the disk.
+    pub fn is_replaying(&self) -> bool {
+        self.replicas.values().any(Replica::is_replaying)
+    }
+
+    /// The groups in which such a replica votes, each with whether it has been elected.
+    pub fn replaying_voters(&self) -> impl Iterator<Item = (GroupId, bool)> {
+        let voters = self.replicas.iter().filter(|(_, it)| it.is_replaying() && it.is_confirmed());
+        voters.map(|(group, replica)| (group, replica.leader_hint() == Some(self.cx.me())))
+    }
+
+    /// `ration` is what the replaying homes' pages may take together.
+    pub(super) fn begin_replay(&mut self, ration: Ration) {
+        tracing::info!("this node replays while it runs");
+        self.ration = Some(ration);
+        (0..STEPS_IN_FLIGHT).for_each(|_| self.ask_for_replay());
+    }
+
+    fn ask_for_replay(&mut self) {
+        self.cx.disk.submit(DiskOp::Replay { most_bytes: CHUNKS_PER_STEP * self.cx.settings.chunk_bytes });
+    }
+
+    pub(super) fn handle_replayed(&mut self, parts: Vec<ReplayPart>, progress: ReplayProgress) {
+        let Some(ration) = self.ration.clone() else { return };
+        for part in parts {
+            if self.cx.alarms.ending.is_none()
+                && let Some(replica) = self.replicas.stir(part.group())
+            {
+                replica.handle_replayed(part, &mut self.cx);
+            }
+        }
+        if progress == ReplayProgress::CaughtUp && self.cx.alarms.ending.is_none() {
+            self.end_replays();
+        }
+        if ration.is_exceeded() || progress == ReplayProgress::Damaged && self.is_replaying() {
+            self.cx.alarms.ending.get_or_insert(Ending::ReplayFailed);
+        }
+        if progress == ReplayProgress::More || self.is_replaying() {
+            self.ask_for_replay();
+        } else {
+            self.ration = None;
+        }
+    }
+
+    fn end_replays(&mut self) {
+        for replica in self.replicas.stir_all().filter(|replica| replica.is_replaying()) {
+            replica.end_replay(&mut self.cx);
+            if !replica.is_replaying() {
+                set_ration(&mut replica.machine, None);
+            }
+        }
+        let machines = self.replicas.survey().map(|(_, replica)| &mut replica.machine);
+        self.cx.inputs.identity.recalled_epoch = recalled_epoch(machines);
+    }
+}
