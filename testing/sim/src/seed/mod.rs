@@ -142,6 +142,9 @@ pub fn run(seed: u64, options: Options) -> Run {
     }
     setup.page_in_delay = options.paging.then_some(setup.disk_latency);
     setup.replay_step = options.replays.then_some(setup.chunk_bytes as Micros * 4);
+    if options.replays && matches!(regime, Regime::Storm | Regime::Reckless) {
+        setup.replay_delay = 6 * SECOND;
+    }
     let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
     if options.paging {
         world.keep_evicting(20 * MILLI + 16 * setup.disk_latency);

@@ -30,6 +30,8 @@ pub struct Drive {
     pub stalls_replay: bool,
     /// What each such step takes.
     pub(super) replay_step: Micros,
+    /// None begins before this.
+    pub(super) replay_from: Micros,
     /// The last replay has failed, so the next start defers none.
     pub(super) replays_first: bool,
     /// The steps that were asked for; the first is under way.
@@ -64,6 +66,7 @@ impl Drive {
             spoils: None,
             stalls_replay: false,
             replay_step: 0,
+            replay_from: 0,
             replays_first: false,
             replay_ops: VecDeque::new(),
             storage: None,
@@ -205,10 +208,10 @@ impl World {
     }
 
     pub(super) fn begin_chore(&mut self, node: NodeId, chore: Chore) {
-        let Drive { latency, stalled_until, incarnation, replay_step, .. } = *self.drive(node);
+        let Drive { latency, stalled_until, incarnation, replay_step, replay_from, .. } = *self.drive(node);
         let takes = match chore {
             Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
-            Chore::Replay => replay_step,
+            Chore::Replay => replay_step + replay_from.saturating_sub(self.now),
             _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
             _ => latency,
         };
@@ -248,7 +251,7 @@ impl World {
         if chore != Chore::Flush && machine.drive.chores().contains(&chore) {
             self.begin_chore(node, chore);
         }
-        if chore == Chore::Replay {
+        if self.setup.replay_step.is_some() {
             self.note_replaying(node);
         }
         for event in events {

@@ -45,6 +45,7 @@ impl World {
         let mut most_bytes = u64::MAX;
         if let Some(longest) = self.setup.replay_step.filter(|_| may_defer) {
             machine.drive.replay_step = spread(&mut self.rng, longest.div_ceil(32), longest);
+            machine.drive.replay_from = self.now + self.rng.random_range(0..=self.setup.replay_delay);
             most_bytes = 0;
         }
         let disk = machine.drive.disk.clone();

@@ -2,11 +2,11 @@
 
 use holdfast_server::node::Ending;
 use holdfast_sim::seed::{Options, run_all};
-use holdfast_sim::world::Death;
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
 use holdfast_storage::Disk;
 use holdfast_wire::space::PAGE_BYTES;
-use holdfast_wire::{GroupId, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::seeds::{SEEDS, threads};
 use crate::stage::*;
@@ -44,6 +44,11 @@ fn end_replay(world: &mut World, node: NodeId) {
     world.drive(node).stalls_replay = false;
     await_whole(world);
     world.demand_agreement(5 * SECOND);
+}
+
+fn answers_status(world: &mut World, from: Peer, node: NodeId) -> bool {
+    world.deliver(&Envelope { from, to: Peer::Node(node), message: Message::AskStatus { with_view: false } });
+    world.run_until_sent(SECOND, |it| matches!(it.message, Message::Status(_))).is_some()
 }
 
 fn damage_checkpoints(world: &World, node: NodeId) {
@@ -121,6 +126,8 @@ fn after_a_power_loss_of_all_each_has_its_whole_log_again() {
     start_all(&mut world, 0..2);
     start_stalled(&mut world, 2);
     assert!(!world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+    // A command that heard from all would take the wait for a lack of disks.
+    assert_eq!([1, 2].map(|node| answers_status(&mut world, a, node)), [true, false]);
     end_replay(&mut world, 2);
     assert_eq!(read(&mut world, a, [X, Z]), Ok([1, 2]));
 }

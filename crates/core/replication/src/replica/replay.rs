@@ -79,6 +79,11 @@ impl<M: StateMachine> Replica<M> {
         self.core.replay.is_some()
     }
 
+    /// Whether it replays, is not admitted, and hears no leader that could admit it.
+    pub fn replays_alone(&self, cx: &Host<M::Shared>) -> bool {
+        self.is_replaying() && !self.core.is_confirmed() && !self.election.has_live_leader(&self.core, cx)
+    }
+
     /// Takes the next part of its checkpoint or its log.
     pub fn handle_replayed(&mut self, part: ReplayPart, cx: &mut Host<M::Shared>) {
         let known_commit = self.core.applied();

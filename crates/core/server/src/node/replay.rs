@@ -30,7 +30,13 @@ impl Node {
         self.replicas.values().any(Replica::is_replaying)
     }
 
-    /// The groups in which such a replica votes, each with whether it has been elected.
+    /// Whether it replays a replica that no leader has found. It then answers no command, like a node that does not listen yet:
+    /// nobody is to judge that group's disks, or give one up, before this one has had its say.
+    pub(super) fn is_starting(&self) -> bool {
+        self.replicas.values().any(|replica| replica.replays_alone(&self.cx))
+    }
+
+    /// The groups in which a replaying replica votes, each with whether it has been elected.
     pub fn replaying_voters(&self) -> impl Iterator<Item = (GroupId, bool)> {
         let voters = self.replicas.iter().filter(|(_, it)| it.is_replaying() && it.is_confirmed());
         voters.map(|(group, replica)| (group, replica.leader_hint() == Some(self.cx.me())))
