@@ -45,7 +45,9 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_comes,
         Bug::CopiesShareResults => calls::traps::a_copy_does_not_get_the_result_of_the_others_call,
         Bug::ReplayingDiskIsWhole => crate::replays::a_recovery_election_waits_for_the_replay,
-        Bug::ReplayingReplicaServes => crate::replays::a_replaying_node_with_the_best_log_passes_it_on,
+        Bug::ReplayingReplicaServes => {
+            crate::replays::a_home_whose_live_replicas_all_replay_serves_once_one_has_ended
+        }
         Bug::ReplayingReplicaCheckpoints => crate::replays::a_replaying_node_writes_no_checkpoint,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
         Bug::AnyRestoreOpens => crate::restores::only_the_open_restore_can_open_the_cluster,

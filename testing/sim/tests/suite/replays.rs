@@ -37,7 +37,8 @@ fn votes_of(world: &World, node: NodeId) -> usize {
 fn restart_as_replaying_voter(world: &mut World, node: NodeId) {
     world.kill(Peer::Node(node), Death::Killed);
     start_stalled(world, node);
-    assert!(world.run_until(2 * SECOND, |world| votes_of(world, node) == 3), "{}", world.describe());
+    let groups = world.node(node).unwrap().status(false).replicas.len();
+    assert!(world.run_until(2 * SECOND, |world| votes_of(world, node) == groups), "{}", world.describe());
 }
 
 fn end_replay(world: &mut World, node: NodeId) {
@@ -78,7 +79,7 @@ fn a_second_death_stops_nothing_while_the_first_node_replays() {
 }
 
 #[test]
-pub fn a_replaying_node_with_the_best_log_passes_it_on() {
+fn a_replaying_node_with_the_best_log_passes_it_on() {
     let (mut world, a) = stage_replays(3);
     restart_as_replaying_voter(&mut world, 1);
     assert_eq!(world.leader(HOME), Some(0));
@@ -93,6 +94,19 @@ pub fn a_replaying_node_with_the_best_log_passes_it_on() {
     assert!(world.now() - began < 2 * SECOND);
     assert!(world.coverage[Seen::ElectedWhileReplaying] > 0);
     assert_eq!(world.leader(HOME), Some(2));
+}
+
+/// The root has five members here, and goes on.
+#[test]
+pub fn a_home_whose_live_replicas_all_replay_serves_once_one_has_ended() {
+    let (mut world, a) = stage_replays(5);
+    [1, 2].into_iter().for_each(|node| restart_as_replaying_voter(&mut world, node));
+    world.kill(Peer::Node(0), Death::Killed);
+    assert!(read(&mut world, a, [X, Z]).is_err());
+    let last_leader = world.view().unwrap().group(HOME).unwrap().leader;
+    assert_eq!(last_leader.map(|(node, _)| node), Some(0));
+    world.drive(2).stalls_replay = false;
+    assert_eq!(read(&mut world, a, [X, Z]), Ok([1, 2]));
 }
 
 #[test]
