@@ -54,6 +54,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [staging-under-load](runs/staging-under-load.md): tests of commands that failed on a crowded machine
 - [switches](decisions/switches.md): four that are off by default, and trade no speed
 - [trusted-disks](decisions/trusted-disks.md): a majority recovers by itself, if the log names each directory
+- [vote-before-replay](decisions/vote-before-replay.md): a restarted node votes from its end record, and reads its state meanwhile
 - [narrow-programs](decisions/narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still
 - [peer-estimator](decisions/peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](decisions/grey-failures.md): when a leader that is alive should go
