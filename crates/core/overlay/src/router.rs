@@ -178,6 +178,7 @@ impl Router {
 
     /// Takes this node's usual round trip to other machines. Where all are slow, a late answer says little of its link.
     pub fn note_round_trip(&mut self, round_trip: Duration) {
+        self.links.timetable.set_round_trip(round_trip);
         self.links.slack =
             (round_trip * ROUND_TRIPS_OF_SLACK + self.timers.quiet_delay()).min(self.timers.stall);
     }

@@ -10,6 +10,8 @@
 //!          | along the row | along the column | log entries | flushes   | votes, along the row ...
 //! ```
 //!
+//! Where a hop takes longer than such a step, the steps spread out over the period, and replication runs on into the next.
+//!
 //! A gateway with packets to spare is *quiet*, and sends everything at once. So does a link that had nothing to send at its last departure.
 //!
 //! The timetable goes by a clock that the cluster shares: each message batch shows its sender's, and whoever is behind catches up. So two
@@ -67,6 +69,8 @@ pub struct Timetable {
     /// The same for the whole cluster.
     period: Duration,
     dimensions: u32,
+    /// This node's usual one to other machines.
+    round_trip: Duration,
     /// This machine can afford one packet in this time.
     packet_interval: Option<Duration>,
     /// At the rate of a quiet gateway.
@@ -86,6 +90,10 @@ impl Timetable {
     /// Takes the period that the root has chosen from the gateways' wishes.
     pub fn set_period(&mut self, period: Duration) {
         self.period = period;
+    }
+
+    pub(crate) fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
     }
 
     pub(crate) fn period(&self) -> Duration {
@@ -109,13 +117,20 @@ impl Timetable {
 
     pub(crate) fn departures(&self, step: u32) -> Option<Departures> {
         let period_us = self.step_us() * self.steps();
-        let into_us = self.step_us() * u64::from(step);
+        let into_us = self.hop_us() * u64::from(step);
         Some(Departures { period_us, shift_us: self.ahead_us.checked_rem(period_us)? + period_us - into_us })
     }
 
     /// For the links that are not the grid's, such as those within the machine.
     pub(crate) fn every_step(&self) -> Option<Departures> {
         Some(Departures { period_us: self.step_us(), shift_us: self.ahead_us.checked_rem(self.step_us())? })
+    }
+
+    /// From one step to the next. A packet that takes longer makes its envelopes wait for a whole period, so this leaves time for half as
+    /// much again as the usual hop, as far as the grid can still be crossed in one period.
+    fn hop_us(&self) -> u64 {
+        let longest_us = self.step_us() * self.steps() / u64::from(self.dimensions.max(1));
+        (self.round_trip.as_micros() as u64 * 3 / 4).clamp(self.step_us(), longest_us)
     }
 
     fn steps(&self) -> u64 {
@@ -164,6 +179,19 @@ mod tests {
             assert_eq!(next(&young, now) + age, next(&old, now + age));
             assert_eq!(next(&old, now + age).as_micros() % 4000, u128::from(step) * 1000);
         }
+    }
+
+    #[test]
+    fn steps_leave_time_for_a_hop_and_stay_within_the_period() {
+        let steps_us = |round_trip_us| {
+            let mut timetable = timetable();
+            timetable.set_round_trip(Duration::from_micros(round_trip_us));
+            [0, 1, 2].map(|step| timetable.departures(step).unwrap().after(Now::ZERO).as_micros())
+        };
+        assert_eq!(
+            [400, 2000, 9000].map(steps_us),
+            [[4000, 1000, 2000], [4000, 1500, 3000], [4000, 2000, 4000]]
+        );
     }
 
     #[test]
