@@ -56,6 +56,8 @@ struct Link {
     receipts: Option<Receipts>,
     /// Its step of the timetable, if it is a link of the grid.
     step: Option<u32>,
+    /// It has been given envelopes in this round.
+    has_news: bool,
     /// A busy gateway's envelopes wait for this.
     departs_at: Now,
 }
@@ -293,6 +295,7 @@ impl Links {
             link.envelopes.reserve(MESSAGE_BATCH_BYTES.min(link.last_bytes * 2));
         }
         label.write(body, &mut link.envelopes);
+        link.has_news = true;
         if link.envelopes.len() >= MESSAGE_BATCH_BYTES {
             link.close_message_batch();
         }
@@ -378,15 +381,16 @@ impl Links {
         let mut next_wake = Now::MAX;
         self.active.retain(|&to| {
             let link = self.links.get_mut(&to).expect("an active link is kept");
+            // A busy gateway counts the packets that it would send if it were quiet, or it would keep changing between the two.
+            if std::mem::take(&mut link.has_news) && link.step.is_some() {
+                self.timetable.note_packet(now);
+            }
             if !link.envelopes.is_empty() && !is_quiet && now < link.departs_at {
                 next_wake = next_wake.min(link.departs_at);
             } else if !link.envelopes.is_empty() {
                 link.close_message_batch();
                 let departures = match link.step {
-                    Some(step) => {
-                        self.timetable.note_packet(now);
-                        self.timetable.departures(step)
-                    }
+                    Some(step) => self.timetable.departures(step),
                     None => self.timetable.every_step(),
                 };
                 link.departs_at = departures.map_or(now, |it| it.after(now));

@@ -27,7 +27,7 @@ use super::pace::Debt;
 /// What replication takes of each period: in packets, and in steps.
 const REPLICATION_PACKETS: u32 = 4;
 const REPLICATION_STEPS: u32 = 2;
-/// A gateway is quiet while it sends under one in so many of the packets that it can afford.
+/// A gateway is quiet while sending everything at once takes under one in so many of the packets that it can afford.
 const QUIET_SHARE: u32 = 2;
 /// How many periods' unused packets a gateway saves up, or may owe.
 const SAVED_PERIODS: u32 = 4;
