@@ -301,6 +301,12 @@ impl Links {
         }
     }
 
+    /// When an envelope that is posted now would leave a busy gateway.
+    #[inline]
+    pub fn departs_at(&self, to: NodeId, now: Now) -> Now {
+        self.links.get(&Peer::Node(to)).map_or(now, |link| link.departs_at.max(now))
+    }
+
     /// What waits for this link leaves with the round, whatever the timetable says.
     pub fn hurry(&mut self, to: Peer) {
         self.links.entry(to).and_modify(|link| link.departs_at = Now::ZERO);

@@ -10,7 +10,8 @@
 //! Nodes that were removed leave gaps in the grid. Some envelopes then always go straight to their address, so those links are
 //! watched too, and gone round if they are down. So are shortcuts.
 //!
-//! Envelopes keep their order for as long as no link changes.
+//! Envelopes keep their order for as long as no link changes. But at a busy gateway, those that [may overtake](Body::may_overtake) take
+//! the corner whose link leaves first.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -58,8 +59,10 @@ pub struct Router {
     stragglers: Stragglers,
     /// Each neighbour whose link has stalled, and the one to go by instead.
     sidesteps: Vec<(NodeId, NodeId)>,
-    /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
-    ways: FxHashMap<NodeId, (NodeId, bool)>,
+    /// Towards each address. Worked out afresh after each tick.
+    ways: FxHashMap<NodeId, Way>,
+    /// Until when the answers to each gateway's programs keep the usual way, behind one that they must not overtake.
+    in_order_until: FxHashMap<NodeId, Now>,
     /// Who passed on the last envelope from each node that this one has yet to hear of, and so cannot dial.
     ways_back: FxHashMap<NodeId, NodeId>,
     removed: Vec<NodeId>,
@@ -77,6 +80,14 @@ pub struct Router {
     /// The nodes whose connections have just closed or been refused. Compute nodes that write to them are told so.
     down_until: FxHashMap<NodeId, Now>,
     tidy_at: Now,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Way {
+    next: NodeId,
+    is_detour: bool,
+    /// A corner that is as sound as `next`, and whose link leaves at another step of the timetable.
+    other_corner: Option<NodeId>,
 }
 
 /// What speaks against a way through a neighbour, the worst last.
@@ -122,6 +133,7 @@ impl Router {
             stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
+            in_order_until: FxHashMap::default(),
             ways_back: FxHashMap::default(),
             removed: Vec::new(),
             straight: FxHashMap::default(),
@@ -209,6 +221,7 @@ impl Router {
             for (node, _) in self.straight.extract_if(|_, at| now >= *at + self.timers.outage) {
                 self.links.unwatch(Peer::Node(node));
             }
+            self.in_order_until.retain(|_, until| now < *until);
             self.down_until.retain(|_, until| now < *until);
             let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
             self.stragglers.review(self.neighbours.iter().filter_map(lag).collect(), &self.timers, now);
@@ -347,7 +360,7 @@ impl Router {
                 if label.from.compute.is_some() && self.down_until.get(&to.node).is_some_and(|&it| now < it) {
                     self.forward(Label::new(Address::of(to.node), Some(label.from)), Body::LINK_DOWN, now);
                 }
-                Some(Peer::Node(self.next_node(to.node, &mut label, now)))
+                Some(Peer::Node(self.next_node(to.node, &mut label, body.may_overtake(), now)))
             }
         };
         let Some(mut next) = next else { return false };
@@ -369,7 +382,7 @@ impl Router {
         true
     }
 
-    fn next_node(&mut self, to: NodeId, label: &mut Label, now: Now) -> NodeId {
+    fn next_node(&mut self, to: NodeId, label: &mut Label, may_overtake: bool, now: Now) -> NodeId {
         if label.detoured {
             if label.sidestepped || self.try_straight(to, now) {
                 return to;
@@ -381,13 +394,35 @@ impl Router {
             return gateway;
         }
         self.shortcuts.note_envelope(to, label, now);
-        let next;
-        (next, label.detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
-            let way = self.find_way(to, now);
+        let Way { next, is_detour, other_corner } = self.ways.get(&to).copied().unwrap_or_else(|| {
+            let (next, is_detour) = self.find_way(to, now);
+            let way = Way {
+                next,
+                is_detour,
+                other_corner: self.other_corner(to, next, now).filter(|_| !is_detour),
+            };
             self.ways.insert(to, way);
             way
         });
-        next
+        label.detoured = is_detour;
+        let Some(other) = other_corner.filter(|_| !self.links.timetable.is_quiet(now)) else { return next };
+        // Bytes that overtook the word that their read is in line would leave its turn unreleased.
+        let is_answer = label.to.is_some_and(|to| to.compute.is_some());
+        if is_answer && !may_overtake {
+            self.in_order_until.insert(to, now + self.links.timetable.period() * 2);
+        }
+        let is_behind = || is_answer && self.in_order_until.get(&to).is_some_and(|&until| now < until);
+        let is_sooner = || self.links.departs_at(other, now) < self.links.departs_at(next, now);
+        if may_overtake && is_sooner() && !is_behind() { other } else { next }
+    }
+
+    fn other_corner(&self, to: NodeId, usual: NodeId, now: Now) -> Option<NodeId> {
+        let (here, there) = self.place.zip(self.grid.place_of(to))?;
+        let corners = || self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
+        let is_sound = |node| self.is_up(node, now) && self.trouble(node, now) == Trouble::None;
+        // In a cube the steps after the other corner would come in the wrong order.
+        let is_square = self.grid.dimensions() == 2 && corners().any(|corner| corner == usual);
+        corners().find(|&corner| is_square && corner != usual && is_sound(corner))
     }
 
     /// Whether to send straight to `to`. In a whole grid only a fault leads to that, so the link is trusted.
@@ -527,10 +562,16 @@ mod tests {
     /// Node 5's next node towards `to` in a grid of three by three. Its neighbours are 2, 8, 3 and 4, and its corners
     /// towards node 1 are 2 and 4.
     fn next_towards(to: NodeId, down: &[NodeId], offer: impl Fn(NodeId) -> Offer) -> NodeId {
+        linked(down, offer).next_node(to, &mut Label::new(Address::of(5), None), false, LINKED_AT)
+    }
+
+    const LINKED_AT: Now = Now::from_secs(10);
+
+    fn linked(down: &[NodeId], offer: impl Fn(NodeId) -> Offer) -> Router {
         let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
         let layout = Layout { cells: 3, ..Layout::new((0..9).map(node).collect(), 9, 3, 1 << 30) };
         let mut router = Router::new(5, &layout, &View::initial(&layout), Now::ZERO).unwrap();
-        let now = Now::from_secs(10);
+        let now = LINKED_AT;
         for node in [2, 8, 3, 4].into_iter().filter(|node| !down.contains(node)) {
             let message_batch = MessageBatch {
                 heard_ms_ago: Some(0),
@@ -545,7 +586,22 @@ mod tests {
             router.hear(Peer::Node(node), &message_batch, now);
         }
         router.tick(now);
-        router.next_node(to, &mut Label::new(Address::of(5), None), now)
+        router
+    }
+
+    #[test]
+    fn an_answer_takes_the_corner_that_leaves_first_unless_it_must_stay_behind_another() {
+        let mut router = linked(&[], |_| Offer::default());
+        router.timetable().set_period(Duration::from_millis(4));
+        router.timetable().set_packet_interval(Duration::from_secs(1));
+        // Both corners have just had their packets. The row's link leaves next in 4 ms, and the column's in 1.
+        for corner in [2, 4] {
+            router.forward(Label::new(Address::of(5), Some(Address::of(corner))), Body::LINK_DOWN, LINKED_AT);
+        }
+        router.send(Offer::default(), LINKED_AT, &mut Vec::new());
+        let label = Label::new(Address::of(5), Some(Address { node: 1, compute: Some(7) }));
+        let mut next = |may_overtake| router.next_node(1, &mut { label }, may_overtake, LINKED_AT);
+        assert_eq!([true, false, true].map(&mut next), [4, 2, 2]);
     }
 
     #[test]
@@ -576,7 +632,7 @@ mod tests {
             let mut router = Router::new(me, &layout, first, Now::ZERO).unwrap();
             router.follow_view(&view, Now::ZERO);
             let mut label = Label::new(Address::of(me), None);
-            let next = (me != 9).then(|| router.next_node(9, &mut label, Now::ZERO))?;
+            let next = (me != 9).then(|| router.next_node(9, &mut label, false, Now::ZERO))?;
             // After a detour it goes straight to its address.
             Some(if label.detoured { 9 } else { next })
         };

@@ -149,6 +149,21 @@ impl Message {
     }
 }
 
+/// Looks only at the message's first bytes.
+#[inline]
+pub(super) fn is_read_without_claim(packet: &[u8]) -> bool {
+    let [READ, ref head @ ..] = *packet else { return false };
+    let manner = || -> Result<u8, Malformed> {
+        let mut fields = Fields(head);
+        let (_home, _voucher, _request) = (fields.small_varint()?, fields.varint()?, fields.request()?);
+        let [_flags, manner] = fields.array()?;
+        Ok(manner)
+    };
+    manner().is_ok_and(|manner| {
+        !matches!(CLAIMS.get(usize::from(manner)), Some(Claim::Shared | Claim::Exclusive))
+    })
+}
+
 #[inline(never)]
 fn read_other(packet: &[u8]) -> Result<(Message, &[u8]), Malformed> {
     let mut fields = Fields(packet);
@@ -424,6 +439,17 @@ mod tests {
             assert_eq!(Message::read(&mut rest, |payload| packet.slice_ref(payload)).unwrap(), message);
         }
         assert!(rest.is_empty());
+    }
+
+    #[test]
+    fn a_read_without_a_claim_is_known_by_its_first_bytes() {
+        for message in samples(15) {
+            let mut packet = Vec::new();
+            message.write(&mut packet);
+            let is_one =
+                matches!(&message, Message::ToHome(_, HomeRequest::Read(_, it), _) if !it.when.claims());
+            assert_eq!(is_read_without_claim(&packet), is_one, "{message:?}");
+        }
     }
 
     #[test]

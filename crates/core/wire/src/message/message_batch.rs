@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, RootReply, RootRequest};
+use super::{HomeReply, Message, RootReply, RootRequest, Vote, flat};
 use crate::ids::{NodeId, Peer};
 
 /// An envelope starts with a word of four bytes: the length of its body, and these flags above that.
@@ -148,6 +148,21 @@ impl Body<'_> {
             _ => None,
         }
     }
+
+    /// Whether it costs nothing if it arrives out of its order: a read without a claim, its bytes, or a yes. A home refuses a prepare
+    /// that has been overtaken, and a claim must not come after its release.
+    #[inline]
+    pub fn may_overtake(self) -> bool {
+        match self {
+            Body::Message(message) => {
+                matches!(
+                    message,
+                    Message::FromHome(_, HomeReply::Data { .. } | HomeReply::Vote(_, Vote::Yes(_)), _)
+                )
+            }
+            Body::Sealed(sealed) => flat::is_read_without_claim(sealed),
+        }
+    }
 }
 
 impl Label {
@@ -235,7 +250,7 @@ impl Contents {
 mod tests {
     use super::*;
     use crate::copies::Evidence;
-    use crate::message::{HomeReply, Mandate};
+    use crate::message::Mandate;
     use crate::outcome::Outcome;
     use crate::time::{Time, Uptime};
 
