@@ -79,6 +79,20 @@ fn a_trys_own_pin_does_not_hold_up_its_commit() {
     assert_eq!(read(&mut world, b, [Y]), Ok([1]));
 }
 
+#[test]
+fn of_two_tries_that_have_pinned_a_line_the_first_to_prepare_wins() {
+    let (mut world, a, b) = stage_with(early());
+    let attempts = [a, b].map(|peer| (peer, open_and_pin(&mut world, peer, Y)));
+    world.intercept(is_sweeps_stamp);
+    let jobs = attempts.map(|(peer, mut attempt)| {
+        put(&mut attempt, Y, 1);
+        let job = world.spawn(peer, async move |_| attempt.commit().await);
+        world.run_for(10 * MILLI);
+        job
+    });
+    assert_eq!(jobs.map(|job| world.finish(job)), [Ok(()), Err(Failure::Conflict(Some(Y)))]);
+}
+
 /// Otherwise a reader could see the slow write and not the commit, though the early try lies between them.
 #[test]
 pub fn a_slow_write_to_a_pinned_line_comes_after_the_commits_that_had_returned() {

@@ -99,7 +99,8 @@ impl Pins {
     }
 
     /// Ends the pins for which this prepare's stamp is new enough. Its ops must be valid, and its times not wild.
-    pub fn note_prepare(&mut self, prepare: &Prepare, clock: &mut Clock, cx: &Host) {
+    /// Returns whether another prepare may have been waiting for them.
+    pub fn note_prepare(&mut self, prepare: &Prepare, clock: &mut Clock, cx: &Host) -> bool {
         // A coordinator echoes a reading only under a stamp that it asked for afterwards. So its stamp can stand in for the sweep's.
         let is_after = |sweep: &Sweep, echo| sweep.reading < echo && echo <= cx.clock.reading;
         if self.misses_root
@@ -107,16 +108,19 @@ impl Pins {
         {
             self.end_sweep(prepare.after, clock);
         }
-        let Some(owner) = prepare.pin else { return };
+        let Some(owner) = prepare.pin else { return false };
         clock.raise(prepare.after);
+        let mut is_awaited = false;
         for page in prepare.ops.iter().filter_map(|op| op.page()) {
             if let Entry::Occupied(mut pins) = self.pages.entry(page) {
                 pins.get_mut().retain(|pin| pin.owner != Some(owner));
                 if pins.get().is_empty() {
                     pins.remove();
                 }
+                is_awaited |= self.awaited.contains(&page);
             }
         }
+        is_awaited
     }
 
     /// Whether the prepare would change a line that is pinned. Its ops must be valid.
