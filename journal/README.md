@@ -67,6 +67,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [moving-slots](decisions/moving-slots.md): a move cuts time in two
 - [fences](decisions/fences.md): what a fence can guarantee without a clock, and leases in logical time
 - [stamp-at-commit](decisions/stamp-at-commit.md): a commit that was called 7 s after its fence, and the round trip that refuses it
+- [hops](decisions/hops.md): steps that leave time for a hop, either corner, and why followers do not vote in cells
 - [pins](decisions/pins.md): first reads beside the stamp
 - [stamps-in-cells](decisions/stamps-in-cells.md): shorter ways to the root, and a prepare that trails
 - [deposed-leaders](decisions/deposed-leaders.md): every message from somebody who is out of date, and why it can be believed

@@ -24,7 +24,7 @@ On FLEET a writing try waited [13 ms for its stamp and then 21 for its reads](..
 - **Only while few commits lose.** A prepare that waits for a pin holds up its program's later ones at that home. The bound of one in 16 is a guess.
 
 ## The gain
-64 simulated machines, 128 homes and 60,000 sections a second, with hops of 0.6 ms and a random 0.7 more on average. Rounds take no time. One run each.
+64 simulated machines, 128 homes and 60,000 sections a second, by [the method for hops](hops.md#method). One run each.
 
 | | median, ms | p99 | stamp and reads | retried | confirmed once more | packets a second, median machine |
 |---|---|---|---|---|---|---|
