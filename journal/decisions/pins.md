@@ -35,4 +35,4 @@ More tries confirm, since an early read's span ends sooner, and so more often fa
 
 ## The model
 [It](../../testing/model/src/pins.rs) has one line, two copies of a program, a blind writer and a crowd, under a failover, a slot's move, a leader that is deaf to the root, or nodes that go back. It fails without any one of ten rules.
-With two sweeps and two tries of the writer under every fault, it held in 47 million states. The test keeps that bound only for the deaf leader.
+It held in 47 million states: under each fault with both copies, and with one copy, two sweeps and two tries of the writer. The tests keep those larger bounds only for the deaf leader.

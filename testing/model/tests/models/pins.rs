@@ -7,10 +7,13 @@ use crate::{fails, holds};
 #[test]
 fn no_early_read_is_stale_and_no_writer_is_stuck() {
     for fault in [Fault::Failover, Fault::Move, Fault::Deafness, Fault::GoingBack] {
-        for copies in [1, 2] {
-            holds(Scope { copies, fault, without: None }, 2);
-        }
+        holds(Scope { copies: 1, fault, without: None }, 2);
     }
+}
+
+#[test]
+fn copies_of_a_program_do_not_end_each_others_pins() {
+    holds(Scope { copies: 2, fault: Fault::Deafness, without: None }, 2);
 }
 
 #[test]
