@@ -27,6 +27,10 @@ The rest were calls about the busiest queue, which stood still at each miss. We 
 
 The last three counts leave out kinds of miss that came fewer than ten times. The third row's run lost half its first ten seconds to the machine. The last two had loads of 58 and 81.
 
+Two later pairs, with all changes, ran at loads of 110 to 130. New and old made 3,700 and 2,100 calls a second, and then 4,300 and 3,900. Their p99 was 4.0 and 11.9 s, and 3.4 and 8.5 s. Their slowest took 10.4 and 15.6 s, and 7.3 and 11.2 s.
+Every run verified, with no leak, and so did one through the executor's death, and one through a node's and then the executor's. That one had 108 slow calls that were declined, for a cause that we did not trace. **None was on an idle machine,** so the seven times and the 2 s have not been shown.
+In the simulator's `distant`, a warm executor makes 35,000 calls a second over the short hops, and 15,000 over the long ones, about as before.
+
 ## Summoning
 A line that a busy queue keeps using is in an undecided batch. To give it back, the executor stops using it, waits for two batches, lets the rival commit, and fetches it again. That stops the queue for 0.1 to 0.4 s, several times a second.
 If the rival is a call, it can come to the executor instead. So the executor answers its recall with `Order::Summon`, and the home takes the line for busy until its period ends. That decides only where a call runs, so no model changes.
@@ -51,6 +55,16 @@ Its push, pop and claim are one procedure, whose id is its name alone. With an i
   A batch cannot allocate pages, so one thread of each process adds a table, in a section.
 - **The crawl goes on from a miss that holds up a crowd.** No pointer leads from a queue's front to its index, so every leaf was missed. With 625 threads that took the executor from 36 to 15 µs a call, and the rate from 5,400 to 9,800 pops and pushes a second, at loads of 81 and 134.
 - **All queues share the default key.** A key for each would spread many busy queues over executors. But a program's own procedure on the same queue would then always be in another executor, and one executor was busy for only 29% of the time.
+
+`bench/peers/run --rounds 2 --seconds 6 --data 256MiB` on twelve cores, at loads of 80 to 97, in updates a second:
+
+| | Holdfast | Redis |
+|---|---|---|
+| `library-queue`: a pop and a push, as two calls or two commands | 9,400; 10,100 | 9,500; 10,200 |
+| `one-queue` | 5,600; 5,400 | 8,200; 8,800 |
+
+So the library's queue matches Redis there, which flushes only its primary, and misses the target of twice. Claiming, completing and pushing made 4,500 a second.
+In other short runs `queues --one --calls` made either about 5,000 or about 10,000 once it was warm, with and without these changes. We did not find what decides that. Its cold start stalled for 3.2 s in one run with them, and for 4.7 and 6.6 s in two without.
 
 ## What limits one executor
 With 625 threads on one queue the limit is a call's latency, and not the executor's thread: by our count about 14 hops and two flushes, and the wait for the batch before. In `queues --one` the thread spends a quarter of its time on the procedure's own reads, which miss the processor's cache.
