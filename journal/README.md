@@ -110,6 +110,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [crowd](decisions/crowd.md): what twenty busy lines can serve, the nodes' rests, and the scheduler
 - [cached-walks](decisions/cached-walks.md): false heat, and waiting for notices
 - [hung-threads](decisions/hung-threads.md): claims that lapse and double, sections that starved, and timeouts that were not kept
+- [cold-pages](decisions/cold-pages.md): data beyond the memory, as checkpoints and patches
 - [page-store](decisions/page-store.md): pages behind six operations, of which a read may be pending
 - [large-homes](decisions/large-homes.md): no step of a node grows with its data
 - [slow-machines](decisions/slow-machines.md): why the slowest machine and a stalled link set the latency at scale

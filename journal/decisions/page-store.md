@@ -26,7 +26,7 @@ With the turn taken first, one does: a single try takes 2.3 s, in cells with a p
 
 **Cost.** Callgrind, on four calm seeds of the simulator without link-time optimisation, counted 1,819 million instructions before and 1,822 million after this and [waits-and-rounds](waits-and-rounds.md). That and the symbol table showed three small functions that were no longer inlined, which are now marked. No real cluster was timed.
 
-**What a tier on disk must still do.**
+**What a tier on disk had still to do.** [cold-pages](cold-pages.md) has done it.
 
 - `Add` and `Scatter` read the page that they write, and `Versions` copies the bytes that a write replaces. On a cold page each must become a patch.
 - `digest` and `stream` read whole pages at once.

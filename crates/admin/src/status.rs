@@ -114,6 +114,8 @@ pub struct Node {
     pub duty: Option<&'static str>,
     /// How near its data is to what its memory and its disk can hold.
     pub fullness: Option<Fullness>,
+    /// How much of its data is on its disk alone, since its memory is short.
+    pub cold_bytes: u64,
     /// What the search for damage on its disk has found since it started.
     pub scrub: Option<Scrub>,
 }
@@ -419,6 +421,7 @@ impl Node {
             out_of_reach: reach.is_some() || survey.heard_by_peers.contains(&id),
             duty,
             fullness: status.map(|status| status.fullness),
+            cold_bytes: status.map_or(0, |status| status.cold_pages * PAGE_BYTES as u64),
             scrub: status.map(|status| status.scrub),
         }
     }

@@ -164,6 +164,7 @@ impl Surveyor {
         // A node that joins a later history closes its links. So one whose link closes is asked once more.
         let (mut linked, mut asked_again) = (BTreeSet::new(), BTreeSet::new());
         let mut dialled_again = BTreeSet::new();
+        let mut cold_pages = BTreeMap::new();
         let many_nodes = self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         let mut deadline = ask_at + TIMEOUT + self.patience + TIMEOUT_PER_NODE * many_nodes;
         loop {
@@ -194,7 +195,12 @@ impl Surveyor {
             linked.extend(silent.iter().copied().filter(|&node| self.endpoint.is_linked(Peer::Node(node))));
             self.endpoint.poll(ask_at.min(deadline) - now, |event| {
                 let (node, answer) = match event {
+                    Event::Message(Peer::Node(node), Message::ColdPages(pages)) => {
+                        cold_pages.insert(node, pages);
+                        return;
+                    }
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
+                        status.cold_pages = cold_pages.remove(&node).unwrap_or(0);
                         has_view |= status.view.is_some();
                         let votes_in_root = status.replicas.iter().any(|it| {
                             it.group == GroupId::Root

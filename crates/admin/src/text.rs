@@ -286,6 +286,15 @@ impl Status {
         let allocated =
             self.allocated_bytes.map_or(String::new(), |it| format!(", {} allocated", ByteSize(it)));
         writeln!(f, "  space    {used} of {space} used ({percent:.0}%){allocated}")?;
+        let cold = Vec::from_iter(self.nodes.iter().map(|node| node.cold_bytes).filter(|&bytes| bytes > 0));
+        if !cold.is_empty() {
+            let (bytes, nodes) = (ByteSize(cold.iter().sum()), plural(cold.len(), "node"));
+            writeln!(
+                f,
+                "  cold     {bytes} of the replicas' data is on disk alone, on {} {nodes}",
+                cold.len()
+            )?;
+        }
         self.write_checks(f)
     }
 

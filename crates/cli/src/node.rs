@@ -65,7 +65,7 @@ pub struct Args {
     /// and changes nothing in --dir
     #[arg(long, value_name = "FOLDER")]
     copy_to: Option<PathBuf>,
-    /// All the memory that the node may use. Near it, writes that need new pages are refused
+    /// All the memory that the node may use. Near it, pages are left on the disk, or writes that need new ones are refused
     /// [default: its share of the machine's or the cgroup's, or the process's own limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory_limit: Option<u64>,

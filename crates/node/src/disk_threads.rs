@@ -3,15 +3,19 @@
 //! The channels are bounded by their users. The server stops taking input at [`MAX_UNFLUSHED_BYTES`], the
 //! protocol sends a file's next chunk only when an earlier one is written, and each op has one answer.
 
+mod page_readers;
+
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use holdfast_storage::{Checkpoints, Keeper, Log, Recall, Result, Scrubber, Storage};
 use holdfast_transport::Waker;
 use holdfast_wire::disk::{DiskEvent, DiskOp, Record};
 
+use self::page_readers::PageReaders;
 use crate::Error;
 use crate::metrics::Metrics;
 
@@ -30,6 +34,7 @@ pub(crate) struct DiskThreads {
     log: Sender<Batch>,
     checkpoints: Sender<DiskOp>,
     reader: Sender<DiskOp>,
+    page_readers: PageReaders,
     answers: Receiver<Result<DiskEvent>>,
     /// Each unflushed batch's number and size.
     unflushed: VecDeque<(u64, u64)>,
@@ -52,7 +57,7 @@ impl Answers {
 
     fn spawn(
         &self,
-        name: &str,
+        builder: Builder,
         work: impl FnOnce(&Answers) -> Result<()> + Send + 'static,
     ) -> std::result::Result<(), Error> {
         let answers = self.clone();
@@ -62,7 +67,7 @@ impl Answers {
             // A node that lived on without this thread would look healthy and save nothing.
             Err(_panic) => std::process::abort(),
         };
-        let spawned = std::thread::Builder::new().name(name.to_owned()).spawn(thread);
+        let spawned = builder.spawn(thread);
         spawned.map(drop).map_err(|cause| Error::System("start a thread", cause))
     }
 }
@@ -79,11 +84,21 @@ impl DiskThreads {
         let (nudge, nudges) = sync_channel(1);
         let (sender, answers) = channel();
         let back = Answers { sender, waker };
-        back.spawn("log", move |back| run_log(storage.log, &batches, &nudge, back, &metrics))?;
-        back.spawn("checkpoints", move |back| run_checkpoints(storage.checkpoints, &ops, back))?;
-        back.spawn("keeper", move |back| run_keeper(storage.keeper, &nudges, back))?;
-        back.spawn("reader", move |back| run_reader(storage.recall, storage.scrubber, &reads, back))?;
-        Ok(DiskThreads { log, checkpoints, reader, answers, unflushed: VecDeque::new(), unflushed_bytes: 0 })
+        let named = |name: &str| Builder::new().name(name.into());
+        back.spawn(named("log"), move |back| run_log(storage.log, &batches, &nudge, back, &metrics))?;
+        back.spawn(named("checkpoints"), move |back| run_checkpoints(storage.checkpoints, &ops, back))?;
+        back.spawn(named("keeper"), move |back| run_keeper(storage.keeper, &nudges, back))?;
+        back.spawn(named("reader"), move |back| run_reader(storage.recall, storage.scrubber, &reads, back))?;
+        let page_readers = PageReaders::new(storage.page_reader, back);
+        Ok(DiskThreads {
+            log,
+            checkpoints,
+            reader,
+            page_readers,
+            answers,
+            unflushed: VecDeque::new(),
+            unflushed_bytes: 0,
+        })
     }
 
     /// A thread that is gone has left its error for [`DiskThreads::next_event`], so sends need no check.
@@ -98,6 +113,7 @@ impl DiskThreads {
             DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
                 drop(self.reader.send(op))
             }
+            DiskOp::ReadPages { .. } | DiskOp::Probe { .. } => self.page_readers.submit(op),
             op => drop(self.checkpoints.send(op)),
         }
     }
@@ -121,7 +137,7 @@ impl DiskThreads {
 
     /// Lets the threads finish what they were given, and waits for them.
     pub fn stop(self) -> Result<()> {
-        drop((self.log, self.checkpoints, self.reader));
+        drop((self.log, self.checkpoints, self.reader, self.page_readers));
         let deadline = Instant::now() + STOP_TIMEOUT;
         while let Ok(answer) = self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
             answer?;

@@ -6,7 +6,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use bytes::Bytes;
 use holdfast_wire::GroupId;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, Record, Remains, Replay};
+use holdfast_wire::disk::{Entry, FileId, Record, Remains, Replay};
 use holdfast_wire::space::PageNo;
 
 /// Steps are handed over in parcels of about this size. The parcels in between outlast one read of the disk.
@@ -92,6 +92,10 @@ impl Replay for Relay<'_> {
 
     fn chunk(&mut self, group: GroupId, bytes: Bytes) {
         self.pass(bytes.len(), move |into| into.chunk(group, bytes));
+    }
+
+    fn stored_chunk(&mut self, group: GroupId, file: FileId, offset: u64, bytes: Bytes) {
+        self.pass(bytes.len(), move |into| into.stored_chunk(group, file, offset, bytes));
     }
 
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>) {

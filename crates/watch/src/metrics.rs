@@ -91,6 +91,7 @@ pub fn of_node(counters: &Counters, status: Option<&NodeStatus>) -> Response {
             "The data, in hundredths of what memory can hold",
             u64::from(fullness.memory_percent),
         );
+        all.gauge("cold_pages", "Pages that are on the disk alone", status.cold_pages);
         all.gauge(
             "disk_percent",
             "The data, in hundredths of what the disk can hold",

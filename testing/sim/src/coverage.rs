@@ -154,6 +154,8 @@ pub enum Seen {
     ReplicasCompared,
     /// A read met a cold page. Only runs that evict pages have any.
     PageFault,
+    /// A read of cold pages failed, or returned wrong bytes.
+    PageReadSpoilt,
     /// A replica was admitted while it still replayed its disk.
     VotedWhileReplaying,
     /// Such a replica was elected.
@@ -220,7 +222,11 @@ impl Coverage {
     pub fn never_seen(&self) -> Vec<Seen> {
         Seen::iter()
             .filter(|seen| !Seen::OF_REPLAYS.contains(seen))
-            .filter(|&seen| self[seen] == 0 && !seen.needs_calls() && seen != Seen::PageFault)
+            .filter(|&seen| {
+                self[seen] == 0
+                    && !seen.needs_calls()
+                    && !matches!(seen, Seen::PageFault | Seen::PageReadSpoilt)
+            })
             .collect()
     }
 

@@ -3,6 +3,7 @@
 mod attaching;
 mod backup;
 mod bad_input;
+mod cold;
 mod containers;
 mod fleet;
 mod force;

@@ -291,21 +291,48 @@ impl Versions {
         self.horizon
     }
 
+    /// No reader has an earlier one, or ever will.
+    #[inline]
+    pub fn oldest_stamp(&self) -> Time {
+        self.oldest_reader().unwrap_or(Time::MAX).min(self.horizon)
+    }
+
+    /// Does without the records of some changes up to this time. Returns false if a reader may need them.
+    pub fn forgo(&mut self, time: Time) -> bool {
+        let is_unneeded = time <= self.oldest_stamp();
+        if is_unneeded {
+            self.complete_from = self.complete_from.max(time);
+        }
+        is_unneeded
+    }
+
+    /// Records a change that was made while its page was cold, and makes it in the bytes that have come.
+    pub fn redo(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
+        self.trim_if_due();
+        pages.redo(extent, bytes, time, |page| self.record(page, extent, added, time));
+        pages.last_undo += 1;
+    }
+
     /// Makes a change and records it. With no bytes, the page is zeroed. An add gives its amount, and the sum as bytes.
     pub fn write(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
-        if let Some((zeroed, zeroed_at)) = pages.make_way(extent.page) {
+        if let Some((zeroed, zeroed_at)) = pages.make_way(extent.page, self.oldest_stamp()) {
             self.empty(pages, zeroed, zeroed_at);
         }
         self.change(pages, extent, bytes, added, time);
     }
 
     #[inline]
-    fn change(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
+    fn trim_if_due(&mut self) {
         if self.undos.front().is_some_and(|undo| undo.time <= self.horizon)
             || self.size_bytes() > self.budget_bytes / 2
         {
             self.trim();
         }
+    }
+
+    #[inline]
+    fn change(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
+        self.trim_if_due();
         pages.write_after(extent.page, extent.start, bytes, time, |page| {
             self.record(page, extent, added, time)
         });
@@ -314,11 +341,10 @@ impl Versions {
 
     /// Really empties a page that has counted as zeroed since `time`. Returns whether its bytes had to be kept for readers.
     pub fn empty(&mut self, pages: &mut Pages, page: PageNo, time: Time) -> bool {
-        let is_needed = self.oldest_reader().unwrap_or(Time::MAX).min(self.horizon) < time;
+        let is_needed = !self.forgo(time);
         if is_needed {
             self.change(pages, Extent::whole(page), &[], None, time);
         } else {
-            self.complete_from = self.complete_from.max(time);
             pages.empty(page, time);
         }
         is_needed
@@ -326,14 +352,14 @@ impl Versions {
 
     /// Empties up to so many of the pages that count as zeroed.
     pub fn empty_some(&mut self, pages: &mut Pages, mut count: usize) {
-        while let Some((page, time)) = pages.take_next_zero(&mut count) {
+        while let Some((page, time)) = pages.take_next_zero(&mut count, self.oldest_stamp()) {
             self.empty(pages, page, time);
         }
     }
 
     /// [`Pages::tidy`], for a replica that has versions.
     pub fn tidy(&mut self, pages: &mut Pages, budget: &mut usize) {
-        while let Some((page, time)) = pages.take_next_zero(budget) {
+        while let Some((page, time)) = pages.take_next_zero(budget, self.oldest_stamp()) {
             if self.empty(pages, page, time) {
                 *budget = budget.saturating_sub(COST_OF_KEEPING);
             }

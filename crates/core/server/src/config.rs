@@ -35,10 +35,15 @@ pub struct Config {
     pub seed: u64,
     /// Names the boot of the machine that the driver's clock counts from.
     pub boot: u32,
-    /// All that the node may use. Its homes take no new pages once the data and the budget come to this.
+    /// All that the node may use. Once the data and the budget come to this, pages go cold, or its homes take no new ones.
     pub memory_limit_bytes: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
     pub memory_budget_bytes: usize,
+    /// Once memory is short, pages may be cold if the disk does this many random reads a second. With fewer, a cold follower could
+    /// not take over in time. None: the data must fit the memory.
+    pub least_reads_per_s: Option<u32>,
+    /// For tests: pages are evicted however ample the memory is, until those that could still go take no more than this.
+    pub most_cached_bytes: Option<u64>,
     /// With more than this waiting for the disk, a home applies only what this node has flushed.
     pub max_unflushed_bytes: usize,
     /// A home's leader with more than this in prepares that have not committed takes no others.
@@ -94,6 +99,8 @@ impl Config {
             boot: 0,
             memory_limit_bytes: u64::MAX,
             memory_budget_bytes: USUAL_BUDGET_BYTES,
+            least_reads_per_s: Some(16_000),
+            most_cached_bytes: None,
             chunk_bytes: 256 << 10,
             pages_per_step: 8192,
             ops_per_step: 2048,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_overlay::rounds::Rounds;
-use holdfast_pages::Graveyard;
+use holdfast_pages::{Graveyard, Pager};
 use holdfast_replication::host::{Clock, Settings};
 use holdfast_wire::View;
 use holdfast_wire::lease::Lease;
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub version_budgets: VersionBudgets,
     pub stamp_ages: StampAges,
     pub graveyard: Graveyard,
+    pub pager: Pager,
     pub rounds: Rounds,
 }
 
@@ -55,6 +56,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         lease: HeldLease::default(),
         stamp_ages: StampAges::default(),
         graveyard: Graveyard::default(),
+        pager: Pager::default(),
         rounds: Rounds::default(),
         version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },
     };

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{decode, encode};
 use crate::ops::as_bytes;
-use crate::space::PageNo;
+use crate::space::{Extent, PageNo};
 use crate::time::Time;
 
 /// Patches are small, so several share a checksum. A whole page is longer than this, and ends its run.
@@ -27,6 +27,32 @@ pub enum Piece<'a> {
     },
     /// Part of the rest of the home's state, which follows the pages.
     Rest(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// An add to a cold page, whose sum its sender does not know. No page is cold before level 3.
+    Add {
+        /// The page that the word is in.
+        page: PageNo,
+        /// The word's offset within the page, a multiple of 8.
+        start: u16,
+        /// The logical time of the add.
+        time: Time,
+        /// It wraps around.
+        delta: i64,
+    },
+}
+
+impl Piece<'_> {
+    /// The bytes that it changes, and when. None unless it is a valid change to a page.
+    pub fn change(&self) -> Option<(Extent, Time)> {
+        let (extent, time) = match *self {
+            Piece::Bytes { page, start: 0, time, bytes: [] } => (Extent::whole(page), time),
+            Piece::Bytes { page, start, time, bytes } => {
+                (Extent { page, start, len: bytes.len().try_into().ok()? }, time)
+            }
+            Piece::Add { page, start, time, .. } if start % 8 == 0 => (Extent { page, start, len: 8 }, time),
+            Piece::Add { .. } | Piece::Rest(_) => return None,
+        };
+        extent.is_valid().then_some((extent, time))
+    }
 }
 
 /// What a chunk of a checkpoint holds, as far as storage needs to know to protect it.
@@ -47,7 +73,7 @@ impl<'a> ChunkContent<'a> {
             while !rest.is_empty() && chunk.len() - rest.len() < RUN_BYTES {
                 let (piece, later) = decode(rest).ok()?;
                 match piece {
-                    Piece::Bytes { page, .. } => pages.push(page),
+                    Piece::Bytes { page, .. } | Piece::Add { page, .. } => pages.push(page),
                     Piece::Rest(_) => return Some(ChunkContent::Vital),
                 }
                 rest = later;

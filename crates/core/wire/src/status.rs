@@ -67,6 +67,10 @@ pub struct NodeStatus {
     pub checkpoints_hang: bool,
     /// How near its data is to what its memory and its disk can hold.
     pub fullness: Fullness,
+    /// How many of its replicas' pages are on its disk alone. Level 2 has no place for it, so it is
+    /// [sent apart](crate::Message::ColdPages).
+    #[serde(skip)]
+    pub cold_pages: u64,
     /// The homes that it leads, and that refuse writes for want of room.
     pub full_homes: Vec<HomeId>,
     /// How it is worse than its peers just now.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use holdfast_wire::checksum;
 use holdfast_wire::chunk::ChunkContent;
-use holdfast_wire::disk::{DiskEvent, DiskOp, FileId};
+use holdfast_wire::disk::{CHUNK_HEADER_BYTES, DiskEvent, DiskOp, FileId};
 use holdfast_wire::space::PageNo;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name};
 use crate::neighbours::Note;
+
+const _: () = assert!(CHUNK_HEADER_BYTES == HEADER_BYTES as u64, "a node finds its cold pages by that");
 
 /// Small chunks are gathered until they fill this many blocks.
 const WRITE_BLOCKS: u64 = 64;
@@ -116,8 +118,10 @@ impl Checkpoints {
             DiskOp::Append { .. }
             | DiskOp::Read { .. }
             | DiskOp::ReadChunks { .. }
-            | DiskOp::Replay { .. } => {
-                unreachable!("the log and its reader do these")
+            | DiskOp::Replay { .. }
+            | DiskOp::ReadPages { .. }
+            | DiskOp::Probe { .. } => {
+                unreachable!("the log and its readers do these")
             }
         }
     }
@@ -255,8 +259,8 @@ pub(crate) enum Salvage {
 }
 
 pub(crate) enum Part {
-    /// A chunk, or a part of one that can be loaded by itself.
-    Intact(Bytes),
+    /// A chunk, or a part of one that can be loaded by itself, with its offset in the file.
+    Intact(u64, Bytes),
     Lost(Vec<PageNo>),
 }
 
@@ -274,7 +278,7 @@ pub(crate) fn read(
         && let Some(payload) = reader.payload(offset, header)
     {
         match header.kind {
-            Kind::Chunk => visit(Part::Intact(Bytes::copy_from_slice(payload))),
+            Kind::Chunk => visit(Part::Intact(offset + CHUNK_HEADER_BYTES, Bytes::copy_from_slice(payload))),
             Kind::Seal => return Ok(Salvage::Whole),
             _ => chunks_are_over = true,
         }
@@ -303,7 +307,7 @@ fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -
     let (chunks_end, aids) = find_aids(reader, offset)?;
     while offset < chunks_end {
         if let Some(chunk) = reader.frame(offset, Kind::Chunk) {
-            visit(Part::Intact(Bytes::copy_from_slice(chunk)));
+            visit(Part::Intact(offset + CHUNK_HEADER_BYTES, Bytes::copy_from_slice(chunk)));
             offset += (HEADER_BYTES + chunk.len()) as u64;
             continue;
         }
@@ -311,7 +315,7 @@ fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -
         offset += HEADER_BYTES as u64;
         match decode_aid(&aid)?.1?.remedy {
             Remedy::Copy(chunk) => {
-                visit(Part::Intact(Bytes::copy_from_slice(chunk)));
+                visit(Part::Intact(offset, Bytes::copy_from_slice(chunk)));
                 offset += chunk.len() as u64;
             }
             Remedy::Runs(runs) => {
@@ -319,7 +323,7 @@ fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -
                     let bytes = reader.bytes(offset, run.bytes.into())?;
                     let is_intact = checksum::sum(bytes).to_le_bytes() == run.sum;
                     visit(if is_intact {
-                        Part::Intact(Bytes::copy_from_slice(bytes))
+                        Part::Intact(offset, Bytes::copy_from_slice(bytes))
                     } else {
                         Part::Lost(run.pages)
                     });

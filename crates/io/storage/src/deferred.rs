@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{DiskEvent, FileId, Record, Replay, ReplayPart, ReplayProgress};
+use holdfast_wire::disk::{
+    CHUNK_HEADER_BYTES, DiskEvent, FileId, Record, Replay, ReplayPart, ReplayProgress,
+};
 use holdfast_wire::ids::Position;
 
 use crate::catalogue::{Base, Catalogue, Place, Spot};
@@ -182,7 +184,12 @@ impl Replayer {
         let header = reader.header(offset)?;
         let payload = reader.payload(offset, header)?;
         if header.kind == Kind::Chunk {
-            parts.push(ReplayPart::Chunk(group, Bytes::copy_from_slice(payload)));
+            parts.push(ReplayPart::Chunk(
+                group,
+                file,
+                offset + CHUNK_HEADER_BYTES,
+                Bytes::copy_from_slice(payload),
+            ));
         }
         self.chunk_offset += header.frame_bytes();
         if header.kind == Kind::Seal {

@@ -163,7 +163,7 @@ fn read_checkpoint(
 ) -> Result<Salvage> {
     let Some(&file_bytes) = listing.checkpoints.get(&file) else { return Ok(Salvage::Nothing) };
     checkpoint::read(directory, file, file_bytes, |part| match part {
-        checkpoint::Part::Intact(bytes) => into.chunk(group, bytes),
+        checkpoint::Part::Intact(offset, bytes) => into.stored_chunk(group, file, offset, bytes),
         checkpoint::Part::Lost(pages) => into.pages_lost(group, pages),
     })
 }

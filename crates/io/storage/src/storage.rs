@@ -19,6 +19,7 @@ use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
 use crate::names::{Directory, Listing, Name, SegmentNumber, UNFINISHED};
+use crate::page_reader::PageReader;
 use crate::recall::Recall;
 use crate::remnants;
 use crate::replay::{Replayed, replay};
@@ -35,6 +36,8 @@ pub struct Storage {
     pub keeper: Keeper,
     /// Reads entries back for a repair.
     pub recall: Recall,
+    /// Reads cold pages.
+    pub page_reader: PageReader,
     /// Looks for damage before a start would meet it.
     pub scrubber: Scrubber,
     /// Figures for the operator, which any thread may read.
@@ -169,6 +172,7 @@ impl Storage {
             checkpoints: Checkpoints::new(directory.clone(), ledger.clone()),
             keeper,
             recall: Recall::new(directory.clone(), ledger.clone()),
+            page_reader: PageReader::new(directory.clone(), ledger.clone()),
             scrubber: Scrubber::new(directory.clone(), ledger.clone()),
             meter: Meter(ledger),
             directory,
@@ -198,6 +202,7 @@ impl Storage {
             DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
                 Ok(Some(self.recall.perform(op)))
             }
+            DiskOp::ReadPages { .. } | DiskOp::Probe { .. } => Ok(Some(self.page_reader.perform(op))),
             op => self.checkpoints.perform(op),
         }
     }

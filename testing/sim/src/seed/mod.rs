@@ -145,8 +145,12 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.replays && matches!(regime, Regime::Storm | Regime::Reckless) {
         setup.replay_delay = 6 * SECOND;
     }
+    setup.most_cached_bytes = options.paging.then_some([0, 32 << 10, 1 << 40][(seed % 3) as usize]);
     let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
     if options.paging {
+        for node in world.nodes().collect::<Vec<_>>() {
+            world.drive(node).spoilt_read_share = 0.01;
+        }
         world.keep_evicting(20 * MILLI + 16 * setup.disk_latency);
     }
     world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));

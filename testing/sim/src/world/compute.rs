@@ -74,7 +74,7 @@ impl Compute {
                     unpack(&packet, |message| self.coordinator.handle_message(now, from, message));
                 }
                 Input::LinkDown(peer) => self.coordinator.handle_link_down(now, peer),
-                Input::Disk(_) | Input::History(_) | Input::PageIn(..) => unreachable!("those are for nodes"),
+                Input::Disk(_) | Input::History(_) => unreachable!("those are for nodes"),
             }
         }
         let desk = &self.program.desk;

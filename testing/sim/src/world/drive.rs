@@ -36,6 +36,14 @@ pub struct Drive {
     pub(super) replays_first: bool,
     /// The steps that were asked for; the first is under way.
     replay_ops: VecDeque<DiskOp>,
+    /// How many reads of cold pages it can do.
+    pub reads_per_s: u64,
+    /// This share of them fails, or returns wrong bytes.
+    pub spoilt_read_share: f64,
+    /// When those so far have had their turns.
+    pub(super) reads_until: Micros,
+    /// As its node last counted them.
+    pub(super) page_faults: u64,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier incarnation is known.
     pub(super) incarnation: u64,
@@ -69,6 +77,10 @@ impl Drive {
             replay_from: 0,
             replays_first: false,
             replay_ops: VecDeque::new(),
+            reads_per_s: 100_000,
+            spoilt_read_share: 0.0,
+            reads_until: 0,
+            page_faults: 0,
             storage: None,
             incarnation: 0,
             flushing: false,
@@ -102,6 +114,7 @@ impl Drive {
         self.incarnation += 1;
         self.stalls_checkpoints = false;
         self.replay_ops.clear();
+        self.page_faults = 0;
         (self.flushing, self.failing) = (false, false);
         self.disk.fail_after(changes);
         let mut file_ops = std::mem::take(&mut self.file_ops).into_iter();
@@ -170,6 +183,9 @@ impl World {
 
     pub(super) fn submit(&mut self, node: NodeId, op: DiskOp) {
         self.trace.absorb_disk_op(self.now, node, &op);
+        if matches!(op, DiskOp::ReadPages { .. } | DiskOp::Probe { .. }) {
+            return self.begin_page_read(node, op);
+        }
         let drive = &mut self.machines[node as usize].drive;
         if drive.stalls_checkpoints && matches!(op, DiskOp::Chunk { .. } | DiskOp::Seal { .. }) {
             return;

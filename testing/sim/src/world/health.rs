@@ -143,7 +143,7 @@ impl World {
             world.replicas().into_iter().all(|(group, replicas)| {
                 let GroupId::Home(home) = group else { return true };
                 let Some((_, leader)) = leader_among(&replicas) else { return false };
-                let digest = |node: NodeId| world.node(node).and_then(|node| node.digest(home));
+                let digest = |node: NodeId| world.digest(node, home);
                 let voters = || replicas.iter().filter(|(node, _)| leader.members.voters.contains(node));
                 let is_quiet = voters().all(|(_, it)| it.prepared == 0);
                 let digests: BTreeSet<_> = voters().map(|&(node, _)| digest(node)).collect();

@@ -40,13 +40,12 @@ use std::rc::Rc;
 
 use holdfast_server::node::Pace;
 use holdfast_server::node::{CONTRADICTION, Ending, Node};
-use holdfast_wire::disk::DiskEvent;
+use holdfast_wire::disk::{DiskEvent, DiskOp};
 use holdfast_wire::identity::History;
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::links::Sent;
 use holdfast_wire::note::Note;
-use holdfast_wire::space::PageNo;
-use holdfast_wire::{HomeId, Message, NodeId, Peer};
+use holdfast_wire::{Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -191,7 +190,6 @@ enum Input {
     Disk(DiskEvent),
     /// Of another node, from a greeting.
     History(History),
-    PageIn(HomeId, PageNo),
 }
 
 impl Input {
@@ -206,6 +204,7 @@ enum Event {
     Disk { node: NodeId, incarnation: u64, chore: Chore },
     SampleLinks,
     Evict { interval: Micros },
+    PageRead { node: NodeId, incarnation: u64, op: Box<DiskOp> },
 }
 
 impl Process {
@@ -321,6 +320,7 @@ impl World {
                 Event::Round(peer) => self.round(peer),
                 Event::Disk { node, incarnation, chore } => self.do_chore(node, incarnation, chore),
                 Event::SampleLinks => self.sample_links(),
+                Event::PageRead { node, incarnation, op } => self.end_page_read(node, incarnation, *op),
                 Event::Evict { interval } => self.keep_evicting(interval),
             }
         }
@@ -465,7 +465,6 @@ impl World {
                 }
                 Input::LinkDown(peer) => node.handle_link_down(now, self.names.close(id, peer)),
                 Input::Disk(event) => node.handle_disk(now, event),
-                Input::PageIn(home, page) => node.handle_page_in(home, page),
             }
         }
         later_history.iter().for_each(|history| node.handle_history(history));
@@ -493,7 +492,7 @@ impl World {
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }
-        self.serve_page_faults(id);
+        self.count_page_faults(id);
         self.start_added(nodes);
         (messages, wake_at)
     }

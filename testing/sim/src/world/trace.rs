@@ -56,6 +56,8 @@ impl Trace {
             DiskOp::Seal { file } | DiskOp::Discard { file } => self.absorb(file),
             DiskOp::Read { group, from, most_bytes } => self.absorb((group, from, most_bytes)),
             DiskOp::ReadChunks { file, offset, .. } => self.absorb((file, offset)),
+            DiskOp::ReadPages { file, offset, bytes, .. } => self.absorb((file, offset, bytes)),
+            DiskOp::Probe { pick } => self.absorb(pick),
             DiskOp::Replay { .. } | DiskOp::ForgetUnreadable => {}
         }
     }

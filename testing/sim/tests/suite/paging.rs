@@ -15,8 +15,9 @@ const DELAY: Micros = 10 * MILLI;
 
 /// [`X`] and [`Z`] are 1, and no cache has them.
 fn stage_paging(delay: Micros) -> (World, Peer, Peer) {
+    let (page_in_delay, most_cached_bytes) = (Some(delay), Some(1 << 40));
     let (mut world, a, b) =
-        stage_with(Setup { page_in_delay: Some(delay), cache_bytes: 0, ..Setup::new(5, 2, 3) });
+        stage_with(Setup { page_in_delay, most_cached_bytes, cache_bytes: 0, ..Setup::new(5, 2, 3) });
     [X, Z].into_iter().for_each(|at| write(&mut world, a, at, 1));
     world.run_for(300 * MILLI);
     (world, a, b)

@@ -81,6 +81,10 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::SkippedFlush => trap_10_what_was_acknowledged_survives_losing_unflushed_writes,
         Bug::AddAppliedTwice => trap_11_a_snapshot_sees_adds_by_commit_time,
         Bug::CheckpointMissesWrites => trap_11_replay_over_a_checkpoint_adds_nothing_twice,
+        Bug::FoldForgetsLaterWrites
+        | Bug::PageReadUnchecked
+        | Bug::ReadOfFormerBaseTaken
+        | Bug::ColdPageHasNoPast => crate::cold_model::cold_pages_change_no_answer_digest_or_copy,
         Bug::FollowerAnswersBeforeFlush => no_commit_returns_while_every_disk_stalls,
         Bug::WitnessAcceptsClosedId => a_try_that_was_said_to_have_aborted_cannot_commit,
         Bug::ReadIgnoresPreparedWrite => a_reader_waits_for_a_commit_that_has_returned_and_is_not_enacted,

@@ -85,6 +85,16 @@ impl Content {
         Content { parts: Box::new(Parts([[0; PART_BYTES]; PARTS])), labels: Box::new([label; PARTS]) }
     }
 
+    /// Each line has this time.
+    pub fn of(bytes: &[u8; PAGE_BYTES], time: Time) -> Content {
+        let parts = Box::new(Parts(bytes.as_chunks().0.try_into().expect("a page is whole parts")));
+        let label = |part: usize| Label {
+            times: [ShortTime::of(time); LINES_PER_PART],
+            sum: local_sum(&parts.0[part]),
+        };
+        Content { labels: Box::new(std::array::from_fn(label)), parts }
+    }
+
     #[inline]
     fn check(&self, part: usize) {
         assert!(

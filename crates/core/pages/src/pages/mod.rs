@@ -11,7 +11,10 @@
 //!
 //! Walks, like those of the [`streams`], keep only a [`Place`] in the [`table`].
 
+mod cold;
 mod content;
+mod images;
+mod patches;
 mod ration;
 mod record;
 mod streams;
@@ -21,25 +24,33 @@ mod tests;
 mod zeroing;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use holdfast_wire::chunk::Piece;
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::space::{Extent, PAGES_PER_RUN, PageNo, Place, page_at, places_of_slot, slot_at, slot_of};
+use holdfast_wire::space::{
+    Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, Place, page_at, places_of_slot, slot_at, slot_of,
+};
 use holdfast_wire::time::Time;
 
+pub use self::cold::Capture;
+use self::cold::Tier;
 pub use self::content::checksum;
+pub use self::images::Want;
 pub use self::ration::Ration;
-use self::record::NO_UNDO;
-pub use self::record::Record;
+pub use self::record::{NO_UNDO, Record};
 use self::streams::Stream;
 pub use self::streams::StreamId;
 use self::table::Table;
 pub use self::zeroing::Stretch;
 use self::zeroing::Zeroing;
 use crate::graveyard::Graveyard;
+use crate::pager::Port;
 
 /// For a range of more runs, it is quicker to ask which slots have pages here than which slots it has.
 const FEW_RUNS: u64 = 32;
+/// So many of the cold pages that were zeroed are read at a time, for the readers that need their past.
+const ZEROED_PAGES_AHEAD: usize = 256;
 
 #[derive(Debug)]
 pub struct Pages {
@@ -58,12 +69,18 @@ pub struct Pages {
     pub graveyard: Graveyard,
     /// Set while the node starts.
     pub ration: Option<Ration>,
+    /// None while memory is ample.
+    tier: Option<Box<Tier>>,
+    pub port: Arc<Port>,
 }
 
 impl Drop for Pages {
     fn drop(&mut self) {
         if self.table.next(0).is_some() {
             self.graveyard.bury(std::mem::take(&mut self.table).dismantle());
+        }
+        if let Some(tier) = self.tier.take() {
+            self.graveyard.bury(tier.images.dismantle());
         }
     }
 }
@@ -82,6 +99,8 @@ impl Pages {
             last_undo: 0,
             graveyard: Graveyard::default(),
             ration: None,
+            tier: None,
+            port: Arc::default(),
         }
     }
 
@@ -174,12 +193,23 @@ impl Pages {
         (self.absent_since(), self.zeroing.stretches().collect())
     }
 
-    /// A hash of all the pages, for tests.
+    /// A hash of all the pages, for tests. None of them may be cold.
     pub fn digest(&self) -> u64 {
+        self.digest_with(|_| None).expect("no page is cold")
+    }
+
+    /// The same, given the bytes of each cold page.
+    pub fn digest_with(&self, cold: impl Fn(PageNo) -> Option<[u8; PAGE_BYTES]>) -> Option<u64> {
         use std::hash::BuildHasher;
-        let held = std::iter::successors(self.next_held(0), |place| self.next_held(place + 1)).map(page_at);
-        let hash = |page| rustc_hash::FxBuildHasher.hash_one((page, self.read(Extent::whole(page))));
-        held.map(hash).fold(0, u64::wrapping_add)
+        let mut held =
+            std::iter::successors(self.next_held(0), |place| self.next_held(place + 1)).map(page_at);
+        held.try_fold(0, |sum: u64, page| {
+            let hash = |bytes: &[u8]| sum.wrapping_add(rustc_hash::FxBuildHasher.hash_one((page, bytes)));
+            match self.get(page).is_cold() {
+                true => cold(page).map(|bytes| hash(&bytes)),
+                false => Some(hash(self.read(Extent::whole(page)))),
+            }
+        })
     }
 }
 
@@ -221,7 +251,7 @@ impl Pages {
 
     /// If the page counts as zeroed and still has its bytes, the caller must now empty it, as of this time.
     #[inline]
-    fn take_zero(&mut self, page: PageNo) -> Option<Time> {
+    pub fn take_zero(&mut self, page: PageNo) -> Option<Time> {
         if self.zeroing.is_empty() {
             return None;
         }
@@ -236,12 +266,12 @@ impl Pages {
     /// That is the page itself, if it still has its old bytes. If it has none, it is any other. So the pages never take more
     /// memory than they would at their most without chores, however quickly a log is applied.
     #[inline]
-    pub fn make_way(&mut self, page: PageNo) -> Option<(PageNo, Time)> {
+    pub fn make_way(&mut self, page: PageNo, oldest_reader: Time) -> Option<(PageNo, Time)> {
         match self.take_zero(page) {
             Some(time) => Some((page, time)),
             None if self.zeroing.is_empty() || self.stored(page).is_held() => None,
             // The stretches that this passes over go, and each was made by a write or a zero.
-            None => self.take_next_zero(&mut { usize::MAX }),
+            None => self.take_next_zero(&mut { usize::MAX }, oldest_reader),
         }
     }
 
@@ -257,7 +287,7 @@ impl Pages {
     ) {
         self.latest = self.latest.max(time);
         if let Some(ration) = &mut self.ration
-            && !ration.allows(number, self.table.get(number).is_some_and(Record::is_held), !bytes.is_empty())
+            && !ration.allows(number, self.table.get(number).is_some_and(Record::is_warm), !bytes.is_empty())
         {
             return;
         }
@@ -265,6 +295,9 @@ impl Pages {
             let undo = record(page);
             page.write(start.into(), bytes, time, undo);
         });
+        if let Some(tier) = &mut self.tier {
+            tier.note_write(Extent { page: number, start, len: bytes.len() as u16 });
+        }
         for stream in &mut self.streams {
             stream.note(self.table.place_of(number), &Piece::Bytes { page: number, start, time, bytes });
         }
@@ -318,11 +351,21 @@ impl Pages {
     }
 
     /// The next page that counts as zeroed and has its bytes, and since when. The caller must empty it.
-    pub fn take_next_zero(&mut self, budget: &mut usize) -> Option<(PageNo, Time)> {
+    ///
+    /// A cold one whose bytes a reader may need holds up the rest, until it has been read in.
+    pub fn take_next_zero(&mut self, budget: &mut usize, oldest_reader: Time) -> Option<(PageNo, Time)> {
         while *budget > 0 {
             let (places, time) = self.zeroing.stretches().next()?;
             *budget -= 1;
             let place = self.table.held.next(places.start).filter(|place| places.contains(place));
+            if let Some(place) =
+                place.filter(|&it| oldest_reader < time && self.stored(page_at(it)).is_cold())
+            {
+                if !self.is_asked_for(page_at(place)) {
+                    self.ask_ahead(place, ZEROED_PAGES_AHEAD.min((places.end - place) as usize));
+                }
+                return None;
+            }
             self.zeroing.remove(places.start..place.map_or(places.end, |place| place + 1));
             if let Some(place) = place {
                 return Some((page_at(place), time));
@@ -333,7 +376,7 @@ impl Pages {
 
     /// For a replica that keeps no old versions.
     pub fn empty_some(&mut self, budget: &mut usize) {
-        while let Some((page, time)) = self.take_next_zero(budget) {
+        while let Some((page, time)) = self.take_next_zero(budget, Time::MAX) {
             self.empty(page, time);
         }
     }

@@ -5,8 +5,8 @@
 //! the node lives to say how much it needs.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use holdfast_wire::space::PageNo;
 use rustc_hash::FxHashMap;
@@ -26,6 +26,8 @@ struct Counts {
     held: AtomicU64,
     peak: AtomicU64,
     dropped: AtomicU64,
+    evicted: AtomicU64,
+    is_exhausted: AtomicBool,
 }
 
 impl Ration {
@@ -37,12 +39,12 @@ impl Ration {
         }
     }
 
-    /// Whether a write may be made, after which the page `is_held`.
+    /// Whether a write may be made, after which the page `is_held` in memory.
     pub(super) fn allows(&mut self, page: PageNo, was_held: bool, is_held: bool) -> bool {
-        let Counts { most, held, peak, dropped } = &*self.node;
+        let Counts { most, held, peak, dropped, is_exhausted, .. } = &*self.node;
         match (was_held, is_held) {
             (true, false) => _ = held.fetch_sub(1, Relaxed),
-            (false, true) if held.load(Relaxed) < *most => {
+            (false, true) if held.load(Relaxed) < *most && !is_exhausted.load(Relaxed) => {
                 peak.fetch_max(held.fetch_add(1, Relaxed) + 1, Relaxed);
             }
             (false, true) => {
@@ -56,13 +58,34 @@ impl Ration {
         true
     }
 
+    pub(super) fn note_evicted(&self) {
+        self.node.held.fetch_sub(1, Relaxed);
+        self.node.evicted.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn note_read_in(&self) {
+        self.node.held.fetch_add(1, Relaxed);
+        self.node.evicted.fetch_sub(1, Relaxed);
+    }
+
+    /// How many pages are in memory now.
+    pub fn warm_pages(&self) -> u64 {
+        self.node.held.load(Relaxed)
+    }
+
+    /// The pages that cannot be evicted have filled the memory, so no further one is allowed.
+    pub fn exhaust(&self) {
+        self.node.is_exhausted.store(true, Relaxed);
+    }
+
     /// Whether a write was dropped.
     pub fn is_exceeded(&self) -> bool {
-        self.node.dropped.load(Relaxed) > 0
+        self.node.dropped.load(Relaxed) > 0 || self.node.is_exhausted.load(Relaxed)
     }
 
     /// A ration that would do. That may be more than is needed, since a dropped page is never seen to be freed.
     pub fn needed_pages(&self) -> u64 {
-        self.node.peak.load(Relaxed) + self.node.dropped.load(Relaxed)
+        let Counts { held, peak, dropped, evicted, .. } = &*self.node;
+        peak.load(Relaxed).max(held.load(Relaxed) + evicted.load(Relaxed)) + dropped.load(Relaxed)
     }
 }

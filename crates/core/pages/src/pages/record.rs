@@ -11,9 +11,19 @@ pub const NO_UNDO: u64 = 0;
 static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 #[derive(Debug)]
+pub(super) enum Body {
+    Warm(Content),
+    /// Unless it is [cold](super::cold), the page is zeroed, and only remembers when. Either way every line has the page's own time.
+    Absent {
+        is_cold: bool,
+    },
+}
+
+const _: () = assert!(size_of::<Record>() == 32, "each access to a page fetches its record");
+
+#[derive(Debug)]
 pub struct Record {
-    /// None once the page is zeroed: it then only remembers when.
-    pub(super) bytes: Option<Content>,
+    pub(super) body: Body,
     /// No byte of the page has changed since.
     pub written_at: Time,
     /// The number of the undo record of its last write, which is no part of the replicated state. With [`NO_UNDO`], every line
@@ -23,23 +33,43 @@ pub struct Record {
 
 impl Record {
     pub(super) fn untouched_since(written_at: Time) -> Record {
-        Record { bytes: None, written_at, last_undo: NO_UNDO }
+        Record { body: Body::Absent { is_cold: false }, written_at, last_undo: NO_UNDO }
     }
 
     #[inline]
     pub fn is_held(&self) -> bool {
-        self.bytes.is_some()
+        !matches!(self.body, Body::Absent { is_cold: false })
+    }
+
+    #[inline]
+    pub fn is_warm(&self) -> bool {
+        matches!(self.body, Body::Warm(_))
+    }
+
+    #[inline]
+    pub fn is_cold(&self) -> bool {
+        matches!(self.body, Body::Absent { is_cold: true })
+    }
+
+    /// None if the page is zeroed.
+    #[inline]
+    pub(super) fn content(&self) -> Option<&Content> {
+        match &self.body {
+            Body::Warm(content) => Some(content),
+            Body::Absent { is_cold: false } => None,
+            Body::Absent { is_cold: true } => panic!("a cold page is read in before its bytes are used"),
+        }
     }
 
     #[inline]
     pub fn read(&self, extent: Extent) -> &[u8] {
-        self.bytes.as_ref().map_or(&ZEROES[extent.bytes()], |content| content.read(extent.bytes()))
+        self.content().map_or(&ZEROES[extent.bytes()], |content| content.read(extent.bytes()))
     }
 
     /// Bytes to be kept, and the [`checksum`] by which they must be checked before they are used.
     #[inline]
     pub fn with_checksum(&self, extent: Extent) -> (&[u8], u32) {
-        match &self.bytes {
+        match self.content() {
             Some(content) => content.with_checksum(extent.bytes()),
             None => (self.read(extent), checksum(self.read(extent))),
         }
@@ -48,7 +78,10 @@ impl Record {
     /// The content, if its lines have times of their own.
     #[inline]
     fn dated(&self) -> Option<&Content> {
-        self.bytes.as_ref().filter(|_| self.last_undo != NO_UNDO)
+        match &self.body {
+            Body::Warm(content) if self.last_undo != NO_UNDO => Some(content),
+            _ => None,
+        }
     }
 
     /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
@@ -83,10 +116,14 @@ impl Record {
         let was_dated = self.dated().is_some();
         self.last_undo = undo;
         if bytes.is_empty() {
-            self.bytes = None;
+            self.body = Body::Absent { is_cold: false };
             return;
         }
-        let content = self.bytes.get_or_insert_with(Content::zeroed);
+        if let Body::Absent { is_cold } = self.body {
+            assert!(!is_cold || bytes.len() == PAGE_BYTES, "a part of a cold page is written as a patch");
+            self.body = Body::Warm(Content::zeroed());
+        }
+        let Body::Warm(content) = &mut self.body else { unreachable!("it was just made warm") };
         content.write(start, bytes);
         if undo == NO_UNDO {
             return;
@@ -108,10 +145,16 @@ impl Record {
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn flip_a_bit(&mut self, at: usize) {
+        let Body::Warm(content) = &mut self.body else { panic!("the page has no bytes in memory") };
+        content.flip_a_bit(at);
+    }
+
     /// Starts to fetch what a read or a write of the extent needs. It need not be valid.
     #[inline]
     pub(super) fn warm(&self, extent: Extent) {
-        if let Some(content) = &self.bytes {
+        if let Body::Warm(content) = &self.body {
             content.warm_labels(extent.bytes());
             content.warm_bytes(extent.bytes());
         }

@@ -3,6 +3,8 @@
 //! A stream walks the records in order. A write to a page that it has passed is added to it as a patch, so when the walk ends, the
 //! stream holds the pages as they are then. The exception is a page that it has passed and that only [counts as zeroed](super::zeroing):
 //! its patch comes when it is emptied. So a copy needs the [notes](Pages::notes) too, or must wait for that.
+//!
+//! The walk takes only warm pages. It asks for the [cold](super::cold) ones ahead of it, and stops before one that has yet to come.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,11 +12,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::chunk::Piece;
+use holdfast_wire::disk::{CHUNK_HEADER_BYTES, FileId};
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::encode;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at, places_of_slot};
 
 use super::Pages;
+use super::images::Want;
 use super::table::Table;
 
 /// Names one stream of a store.
@@ -25,6 +29,8 @@ const LEAST_BACKLOG_BYTES: usize = 1 << 20;
 pub(super) const MOST_BACKLOG_BYTES: usize = 96 << 20;
 /// Patches are cut into chunks of about this size.
 const PATCH_CHUNK_BYTES: usize = 256 << 10;
+/// A stream asks for the cold pages of so many chunks ahead.
+const CHUNKS_READ_AHEAD: usize = 16;
 
 /// Which pages a stream carries.
 #[derive(Debug)]
@@ -39,6 +45,10 @@ pub struct Stream {
     selection: Selection,
     /// The walk has dealt with all before this.
     passed: Place,
+    /// It has asked for the cold pages before this, which are so many ahead of it.
+    asked: (Place, usize),
+    /// Of a fold: how much of its file the chunks so far take.
+    file_bytes: Option<u64>,
     patches: Vec<Vec<u8>>,
     backlog_bytes: usize,
     most_backlog_bytes: usize,
@@ -52,13 +62,20 @@ impl Stream {
         }
     }
 
+    /// Whether the page is about to be taken, and so must not be evicted.
+    pub fn awaits(&self, place: Place) -> bool {
+        (self.passed..self.asked.0).contains(&place) && self.carries(place)
+    }
+
     fn next(&self, table: &Table) -> Option<Place> {
+        self.first_from(self.passed, table)
+    }
+
+    fn first_from(&self, from: Place, table: &Table) -> Option<Place> {
         match &self.selection {
-            Selection::Range(places) => {
-                table.next(self.passed.max(places.start)).filter(|it| *it < places.end)
-            }
+            Selection::Range(places) => table.next(from.max(places.start)).filter(|it| *it < places.end),
             Selection::Named(places) => {
-                places.range(self.passed..).copied().find(|&place| table.get(page_at(place)).is_some())
+                places.range(from..).copied().find(|&place| table.get(page_at(place)).is_some())
             }
         }
     }
@@ -89,6 +106,13 @@ impl Pages {
         self.open_selection(id, Selection::Range(only.map_or(0..Place::MAX, places_of_slot)));
     }
 
+    /// Its chunks are to be written to the file, and it goes by the file's name.
+    pub fn open_checkpoint(&mut self, file: FileId) {
+        self.open_stream(file, None);
+        let file_bytes = self.begin_fold(file).then_some(0);
+        self.streams.last_mut().expect("one was just opened").file_bytes = file_bytes;
+    }
+
     pub fn open_stream_of(&mut self, id: StreamId, pages: &[PageNo]) {
         self.open_selection(id, Selection::Named(pages.iter().map(|&page| self.place_of(page)).collect()));
     }
@@ -98,6 +122,8 @@ impl Pages {
             id,
             selection,
             passed: 0,
+            asked: (0, 0),
+            file_bytes: None,
             patches: Vec::new(),
             backlog_bytes: 0,
             most_backlog_bytes: self.most_backlog_bytes,
@@ -108,10 +134,44 @@ impl Pages {
         self.streams.retain(|stream| stream.id != id);
     }
 
+    /// Whether the stream stands before a cold page that counts as zeroed. That has to be emptied, since a fold would leave it no image.
+    pub fn awaits_emptying(&self, id: StreamId) -> bool {
+        let next = self.streams.iter().find(|it| it.id == id).and_then(|stream| stream.next(&self.table));
+        next.is_some_and(|place| self.stored(page_at(place)).is_cold() && self.zeroing.find(place).is_some())
+    }
+
+    /// It asks for half of its window at a time, so that the reads are large.
+    fn read_ahead(&mut self, at: usize, chunk_bytes: usize) {
+        let stream = &self.streams[at];
+        let most = CHUNKS_READ_AHEAD * chunk_bytes.div_ceil(PAGE_BYTES);
+        let (mut from, mut count) =
+            if stream.asked.0 > stream.passed { stream.asked } else { (stream.passed, 0) };
+        if let Some(next) = stream.next(&self.table).filter(|&place| self.zeroing.find(place).is_none()) {
+            self.ask_for(page_at(next), Want::Walk);
+        }
+        if count > most / 2 {
+            return;
+        }
+        while count < most
+            && let Some(place) = stream.first_from(from, &self.table)
+        {
+            if self.zeroing.find(place).is_none() {
+                self.ask_for(page_at(place), Want::Walk);
+            }
+            from = place + 1;
+            count += 1;
+        }
+        self.streams[at].asked = (from, count);
+    }
+
     /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if
     /// the stream has overrun, and is closed.
     pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
-        let stream = self.streams.iter_mut().find(|stream| stream.id == id)?;
+        let at = self.streams.iter().position(|stream| stream.id == id)?;
+        if self.has_cold() {
+            self.read_ahead(at, chunk_bytes);
+        }
+        let stream = &mut self.streams[at];
         if std::mem::take(&mut stream.backlog_bytes) > stream.most_backlog_bytes {
             self.close_stream(id);
             return None;
@@ -119,12 +179,17 @@ impl Pages {
         let mut chunks = std::mem::take(&mut stream.patches);
         let mut chunk = chunks.pop().unwrap_or_default();
         let full = chunk.len() + chunk_bytes;
-        chunk.reserve(chunk_bytes + 2 * PAGE_BYTES);
+        let framed_bytes = |chunk: &Vec<u8>| CHUNK_HEADER_BYTES + chunk.len() as u64;
+        let offset = stream.file_bytes.map(|bytes| bytes + chunks.iter().map(framed_bytes).sum::<u64>());
+        let mut taken = Vec::new();
         let mut next = stream.next(&self.table);
         while chunk.len() < full
             && let Some(place) = next
+            && let Some(page) = self.table.get(page_at(place)).filter(|page| !page.is_cold())
         {
+            chunk.reserve((full + 2 * PAGE_BYTES).saturating_sub(chunk.len()));
             stream.passed = place + 1;
+            stream.asked.1 = stream.asked.1.saturating_sub(1);
             next = stream.next(&self.table);
             // The next page arrives while this one is checked and copied, and so does the record of the one that is likely to follow.
             if let Some(number) = next.map(page_at)
@@ -133,15 +198,25 @@ impl Pages {
                 page.warm(Extent::whole(number));
                 self.table.warm(number + 1);
             }
-            let page = self.table.get(page_at(place)).expect("the walk finds only records");
             let blank = self.zeroing.find(place).filter(|_| page.is_held()).map(|(_, blank)| blank);
             let time = page.written_at.max(blank.unwrap_or(page).written_at);
-            let bytes = blank.unwrap_or(page).bytes.as_ref().map_or(&[][..], |it| it.read(0..PAGE_BYTES));
+            let content = blank.unwrap_or(page).content();
+            let bytes = content.map_or(&[][..], |it| it.read(0..PAGE_BYTES));
             encode(&Piece::Bytes { page: page_at(place), start: 0, time, bytes }, &mut chunk);
+            if let (Some(content), Some(tier)) = (content, &mut self.tier) {
+                taken.push(page_at(place));
+                if let Some(offset) = offset {
+                    let offset = offset + framed_bytes(&chunk) - PAGE_BYTES as u64;
+                    tier.images.note_folded(page_at(place), offset, content.with_checksum(0..PAGE_BYTES).1);
+                }
+            }
         }
         chunks.extend((!chunk.is_empty()).then_some(chunk));
+        if let Some(file_bytes) = &mut stream.file_bytes {
+            *file_bytes += chunks.iter().map(framed_bytes).sum::<u64>();
+        }
         let ended = next.is_none();
-
+        taken.into_iter().for_each(|page| self.release(page));
         Some((chunks.into_iter().map(Bytes::from).collect(), ended))
     }
 }

@@ -28,6 +28,10 @@ impl PlaceSet {
         self.len
     }
 
+    pub fn run_count(&self) -> u64 {
+        self.runs.len() as u64
+    }
+
     /// The first from this place on.
     pub fn next(&self, from: Place) -> Option<Place> {
         self.runs.range(from / PAGES_PER_RUN..).find_map(|(&run, &pages)| {

@@ -194,9 +194,7 @@ fn a_bit_that_flips_in_memory_is_neither_served_nor_copied_nor_summed_anew() {
             let mut pages = Pages::new(SLOTS);
             pages.write(7, 2000, &[5; 200], Time(1));
             if is_flipped {
-                pages
-                    .table
-                    .change(7, Time::ZERO, |page| page.bytes.as_mut().unwrap().flip_a_bit(FLIPPED.into()));
+                pages.table.change(7, Time::ZERO, |page| page.flip_a_bit(FLIPPED.into()));
             }
             let used = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| use_it(&mut pages)));
             assert_eq!(used.is_err(), is_flipped, "use {nth}");
@@ -212,7 +210,7 @@ fn nor_is_it_served_as_an_old_version() {
     let mut versions = Versions::new(Time::ZERO, usize::MAX, &pages);
     let extent = Extent { page: 7, start: 512, len: 512 };
     versions.write(&mut pages, extent, &[1; 512], None, Time(1));
-    pages.table.change(7, Time::ZERO, |page| page.bytes.as_mut().unwrap().flip_a_bit(600));
+    pages.table.change(7, Time::ZERO, |page| page.flip_a_bit(600));
     versions.write(&mut pages, extent, &[2; 512], None, Time(3));
     versions.read_past(extent, Time(2), &pages, &mut Vec::new());
 }

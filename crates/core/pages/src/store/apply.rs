@@ -7,6 +7,7 @@ use holdfast_wire::time::Time;
 use smallvec::SmallVec;
 
 use super::PageStore;
+use crate::versions::Versions;
 
 /// In a long try, such as a batch of calls, the pages of so many ops are prefetched at a time.
 const OPS_WARMED_TOGETHER: usize = 32;
@@ -35,6 +36,7 @@ impl PageStore {
             }
             match op {
                 Op::Read(_) => {}
+                _ if self.pages.has_cold() && self.apply_to_cold(op, time) => {}
                 Op::Write { page, start, bytes, .. } => {
                     self.write(Extent { page, start, len: bytes.len() as u16 }, bytes, None, time);
                 }
@@ -79,7 +81,8 @@ impl PageStore {
     /// See [`Pages::make_way`](crate::pages::Pages::make_way).
     #[inline]
     pub(super) fn make_way(&mut self, page: PageNo) {
-        let Some((zeroed, zeroed_at)) = self.pages.make_way(page) else { return };
+        let oldest_stamp = self.versions.as_ref().map_or(Time::MAX, Versions::oldest_stamp);
+        let Some((zeroed, zeroed_at)) = self.pages.make_way(page, oldest_stamp) else { return };
         match &mut self.versions {
             Some(versions) => _ = versions.empty(&mut self.pages, zeroed, zeroed_at),
             None => self.pages.empty(zeroed, zeroed_at),

@@ -2,16 +2,20 @@
 
 mod apply;
 mod digest;
+mod paging;
 mod read;
 mod stream;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
+
 use holdfast_wire::message::Readers;
 use holdfast_wire::time::Time;
 
 pub use self::apply::written_by;
-use self::read::Cold;
+pub use self::digest::Hashed;
+use self::digest::LateDigest;
 pub use self::read::{Page, Pending};
 pub use self::stream::Selection;
 use crate::graveyard::Graveyard;
@@ -24,7 +28,7 @@ pub struct PageStore {
     pages: Pages,
     /// No part of the replicated state. None until there is word of readers.
     versions: Option<Versions>,
-    cold: Cold,
+    late_digest: RefCell<Option<LateDigest>>,
 }
 
 /// What a store takes of its node's memory.
@@ -45,7 +49,7 @@ pub struct Footprint {
 impl PageStore {
     /// Every page reads as zero. The space has so many slots.
     pub fn new(slot_count: usize) -> PageStore {
-        PageStore { pages: Pages::new(slot_count), versions: None, cold: Cold::default() }
+        PageStore { pages: Pages::new(slot_count), versions: None, late_digest: RefCell::default() }
     }
 
     /// Bounds its streams by the node's memory budget, and has its pages freed in the `graveyard` when it is dropped.

@@ -1,41 +1,14 @@
 //! Line times, which are always at hand, and bytes, which may be pending.
 
-use std::cell::RefCell;
-
 use holdfast_wire::space::{Extent, LineMask, PageNo, Place};
 use holdfast_wire::time::Time;
-use rustc_hash::FxHashMap;
 
 use super::PageStore;
 use crate::pages::Record;
 
-/// The page's bytes are not in memory, and have been asked for. Read again after its [page-in](PageStore::page_in).
+/// The page's bytes are not in memory, and have been asked for. Read again once they have [arrived](PageStore::take_arrivals).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pending(pub PageNo);
-
-/// The pages whose bytes cannot be read at once. A read takes the store by reference, and may note a fault.
-#[derive(Debug, Default)]
-pub(super) struct Cold {
-    /// All that a read looks at while none is cold.
-    is_any: bool,
-    /// For each, whether a read has asked for it.
-    is_wanted: RefCell<FxHashMap<PageNo, bool>>,
-    faults: RefCell<Vec<PageNo>>,
-}
-
-impl Cold {
-    /// Returns false if the page is not cold.
-    #[cold]
-    fn note_fault(&self, page: PageNo) -> bool {
-        let mut cold = self.is_wanted.borrow_mut();
-        let Some(is_wanted) = cold.get_mut(&page) else { return false };
-        if !*is_wanted {
-            *is_wanted = true;
-            self.faults.borrow_mut().push(page);
-        }
-        true
-    }
-}
 
 /// One page, as it is now.
 #[derive(Clone, Copy)]
@@ -76,7 +49,9 @@ impl<'a> Page<'a> {
     /// What the extent of this page holds.
     #[inline(always)]
     pub fn read(&self, extent: Extent) -> Result<&'a [u8], Pending> {
-        self.store.fetch([self.number])?;
+        if self.record.is_cold() {
+            self.store.fetch([self.number])?;
+        }
         Ok(self.record.read(extent))
     }
 
@@ -90,7 +65,7 @@ impl<'a> Page<'a> {
     /// Whether a read would be pending. For a reader that would rather do without the page than have it fetched.
     #[inline]
     pub fn is_cold(&self) -> bool {
-        self.store.cold.is_any && self.store.cold.is_wanted.borrow().contains_key(&self.number)
+        self.record.is_cold()
     }
 }
 
@@ -134,38 +109,5 @@ impl PageStore {
     #[inline]
     pub fn warm(&self, extents: impl Iterator<Item = Extent> + Clone) {
         self.pages.warm(extents);
-    }
-}
-
-/// Paging.
-impl PageStore {
-    /// Asks for all the cold ones among these pages at once. Pending on the last of them.
-    #[inline]
-    pub fn fetch(&self, pages: impl IntoIterator<Item = PageNo>) -> Result<(), Pending> {
-        if !self.cold.is_any {
-            return Ok(());
-        }
-        let cold = pages.into_iter().filter(|&page| self.cold.note_fault(page));
-        cold.last().map_or(Ok(()), |page| Err(Pending(page)))
-    }
-
-    /// Makes a page cold, if it has bytes and is not cold already. It stays so however it is written.
-    pub fn evict(&mut self, page: PageNo) {
-        if self.pages.stored(page).is_held() {
-            self.cold.is_wanted.get_mut().entry(page).or_insert(false);
-            self.cold.is_any = true;
-        }
-    }
-
-    /// The cold pages that reads have newly asked for. Each must be answered by a [`PageStore::page_in`].
-    pub fn take_faults(&mut self) -> Vec<PageNo> {
-        self.cold.faults.take()
-    }
-
-    /// The page's bytes have arrived. One that is not cold is left as it is.
-    pub fn page_in(&mut self, page: PageNo) {
-        let is_wanted = self.cold.is_wanted.get_mut();
-        is_wanted.remove(&page);
-        self.cold.is_any = !is_wanted.is_empty();
     }
 }

@@ -1,18 +1,26 @@
 //! Copying pages to another store while they change.
 
 use bytes::Bytes;
+use holdfast_wire::chunk::Piece;
+use holdfast_wire::disk::FileId;
 use holdfast_wire::ids::SlotId;
+use holdfast_wire::ops::add_to;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 
 use super::PageStore;
 use crate::pages::{StreamId, Stretch};
 
+/// A stream that has to wait for zeroed pages to be emptied does so many itself. Nobody else may, as for a draft.
+const EMPTIED_AT_ONCE: usize = 1024;
+
 /// Which pages a stream carries.
 #[derive(Clone, Copy, Debug)]
 pub enum Selection<'a> {
-    /// For a checkpoint, or a replica's copy.
+    /// For a replica's copy.
     All,
+    /// All, for the checkpoint whose file has the stream's name. Cold pages are read from there once it is [the base](PageStore::rebase).
+    Checkpoint,
     /// For a slot that moves.
     Slot(SlotId),
     /// For a repair.
@@ -25,14 +33,19 @@ impl PageStore {
     pub fn open_stream(&mut self, id: StreamId, selection: Selection) {
         match selection {
             Selection::All => self.pages.open_stream(id, None),
+            Selection::Checkpoint => self.pages.open_checkpoint(id),
             Selection::Slot(slot) => self.pages.open_stream(id, Some(slot)),
             Selection::Named(pages) => self.pages.open_stream_of(id, pages),
         }
     }
 
     /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if the stream has
-    /// overrun, and is closed. A chunk is a run of [`Piece::Bytes`](holdfast_wire::chunk::Piece::Bytes).
+    /// overrun, and is closed. A chunk is a run of pieces. There may be none, while it waits for a cold page.
     pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
+        self.take_arrivals();
+        if self.pages.has_cold() && self.pages.awaits_emptying(id) {
+            self.empty_some(EMPTIED_AT_ONCE);
+        }
         self.pages.stream(id, chunk_bytes)
     }
 
@@ -65,7 +78,26 @@ impl PageStore {
         if !self.pages.stored(page).is_held() {
             self.make_way(page);
         }
+        if self.pages.get(page).is_cold() && (1..PAGE_BYTES).contains(&bytes.len()) {
+            return self.pages.patch(&Piece::Bytes { page, start, time, bytes }, false);
+        }
         self.pages.write(page, start, bytes, time);
+    }
+
+    /// Likewise for an add, which must be aligned.
+    pub fn load_add(&mut self, page: PageNo, start: u16, delta: i64, time: Time) {
+        if self.pages.get(page).is_cold() {
+            return self.pages.patch(&Piece::Add { page, start, time, delta }, false);
+        }
+        let mut sum = [0; 8];
+        sum.copy_from_slice(self.pages.read(Extent { page, start, len: 8 }));
+        add_to(&mut sum, delta);
+        self.load(page, start, &sum, time);
+    }
+
+    /// The page has just been [loaded](PageStore::load) whole from this place of the home's base, so it can be evicted.
+    pub fn note_loaded(&mut self, page: PageNo, file: FileId, offset: u64) {
+        self.pages.note_loaded(page, file, offset);
     }
 
     /// Takes the sender's [notes](PageStore::notes), once its stream is loaded.
@@ -73,7 +105,7 @@ impl PageStore {
         self.pages.take_notes(notes);
     }
 
-    /// Gives a page the content that it has in another store, or zeroes. Its past is then unknown, so the versions are dropped.
+    /// Gives a page the content that it has in another store, where it is warm, or zeroes. Its past is then unknown, so the versions are dropped.
     pub fn replace(&mut self, page: PageNo, source: Option<&PageStore>) {
         let theirs = source.map(|source| source.pages.get(page));
         let bytes = theirs.filter(|it| it.is_held()).map_or(&[][..], |it| it.read(Extent::whole(page)));

@@ -34,7 +34,7 @@ pub use self::incoming::IncomingCopies;
 pub(crate) use self::incoming::IncomingCopy;
 pub use self::inputs::{Budget, Inputs, Settings};
 pub use self::outbox::Outbox;
-pub use self::room::{Bulk, LogUse, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
+pub use self::room::{Bulk, LogUse, PAGE_MEMORY_BYTES, Paging, Room, Shortage, Taker};
 
 /// `S` is what the node's state machines share besides. Replicas only pass it on.
 pub struct Host<S> {

@@ -9,6 +9,10 @@
 //!
 //! The log's room is each node's own matter. An entry is taken on only if the disk can hold it beside the next checkpoint. Otherwise
 //! it waits, and storage is told what it needs.
+//!
+//! Where pages may be cold, each counts for less, and [`paging`] holds the writes to what the folds can keep up with.
+
+mod paging;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +24,7 @@ use holdfast_wire::status::Setback;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
+pub use self::paging::Paging;
 use super::Host;
 
 /// With its place in the tables, and its share of the log that is kept for followers.
@@ -112,6 +117,8 @@ struct Need {
     /// As far as this node has room for it.
     claim: Claim,
     is_unhoused: bool,
+    /// The pages that it lacks come by a copy, and so need no memory of their own.
+    is_copied: bool,
     refusals: Option<Refusals>,
     /// The most that it has held since its present checkpoint began. A start passes through that.
     peak_pages: u64,
@@ -143,6 +150,8 @@ impl Need {
 #[derive(Debug, Default)]
 struct Totals {
     pages: u64,
+    /// The part of those that entries have yet to make.
+    promised_pages: u64,
     wanted_pages: u64,
     freed_pages: u64,
     books_memory_bytes: u64,
@@ -195,6 +204,10 @@ pub struct Room {
     first_in_line: Option<FirstInLine>,
     /// Since the last base, a group has had to wait for pages that another has freed.
     awaits_freed: bool,
+    /// None if no page may be cold.
+    paging: Option<Paging>,
+    /// Some data was turned down until the disk has been measured.
+    awaits_measure: bool,
 }
 
 impl Room {
@@ -210,6 +223,8 @@ impl Room {
             is_closed: false,
             first_in_line: None,
             awaits_freed: false,
+            paging: None,
+            awaits_measure: false,
         }
     }
 
@@ -232,7 +247,10 @@ impl Room {
         self.needs = replicas
             .map(|(group, bulk)| (group, Need { bulk, ..before.remove(&group).unwrap_or_default() }))
             .collect();
-        self.needs.values_mut().for_each(|need| need.note_pages(need.bulk.pages));
+        for need in self.needs.values_mut() {
+            need.note_pages(need.bulk.pages);
+            need.is_copied &= need.bulk.pages < need.claim.pages - need.claim.pages / 8;
+        }
         self.wanted.take_if(|(_, until)| now >= *until);
         self.sum_up();
     }
@@ -279,7 +297,7 @@ impl Room {
     }
 
     fn most_pages(&self) -> u64 {
-        self.data_memory_bytes / PAGE_MEMORY_BYTES
+        self.data_memory_bytes / self.page_bytes()
     }
 
     /// How much of the free memory a group cannot have until the others' checkpoints are [written again](Room::shrunken).
@@ -292,6 +310,7 @@ impl Room {
         self.totals = Totals::default();
         for need in self.needs.values() {
             self.totals.pages += need.pages();
+            self.totals.promised_pages += if need.is_copied { 0 } else { need.pages() - need.bulk.pages };
             self.totals.wanted_pages += need.claim.wanted_pages;
             self.totals.freed_pages += need.freed_pages();
             self.totals.books_memory_bytes += need.bulk.books_memory_bytes;
@@ -341,7 +360,7 @@ impl Room {
     pub fn fullness(&self) -> Fullness {
         let percent = |used: u64, most: u64| u32::try_from(used * 100 / most.max(1)).unwrap_or(u32::MAX);
         // One more page counts, so that a node is at 100 as soon as it refuses any.
-        let memory_bytes = (self.totals.pages + 1) * PAGE_MEMORY_BYTES + self.totals.books_memory_bytes;
+        let memory_bytes = (self.totals.pages + 1) * self.page_bytes() + self.totals.books_memory_bytes;
         let of_disk = |disk: DiskRoom| {
             let bytes = self.totals.footprint.beside(disk.neighbours).bytes() as u64;
             percent(bytes + (disk.nodes + 2) * PAGE_DISK_BYTES, disk.most_footprint_bytes.max(0) as u64)
@@ -359,7 +378,7 @@ impl Room {
     pub fn is_full_of_outcomes(&self) -> bool {
         let Totals { pages, books_memory_bytes, outcomes_memory_bytes, .. } = self.totals;
         let limit_bytes = self.data_memory_bytes;
-        let excess_bytes = (pages * PAGE_MEMORY_BYTES + books_memory_bytes).saturating_sub(limit_bytes);
+        let excess_bytes = (pages * self.page_bytes() + books_memory_bytes).saturating_sub(limit_bytes);
         outcomes_memory_bytes > (limit_bytes / OUTCOMES_ONE_IN).max(LEAST_OUTCOMES_BYTES)
             && excess_bytes > limit_bytes / OUTCOMES_PAST_FULL_ONE_IN
     }
@@ -370,9 +389,13 @@ impl Room {
         on_disk.unwrap_or(u64::MAX).min(self.free_memory_pages())
     }
 
-    pub(crate) fn free_memory_pages(&self) -> u64 {
-        let for_pages = self.data_memory_bytes.saturating_sub(self.totals.books_memory_bytes);
-        (for_pages / PAGE_MEMORY_BYTES).saturating_sub(self.totals.pages)
+    /// What the books leave of the memory for data.
+    pub fn bytes_for_pages(&self) -> u64 {
+        self.data_memory_bytes.saturating_sub(self.totals.books_memory_bytes)
+    }
+
+    fn free_memory_pages(&self) -> u64 {
+        (self.bytes_for_pages() / self.page_bytes()).saturating_sub(self.totals.pages)
     }
 
     /// Quotas are given out a round trip ahead, so the pages that were promised can go somewhat past the limit.
@@ -393,6 +416,7 @@ impl Room {
         if !fits {
             return Err(Shortage::Lasting);
         }
+        self.check_measured(more_pages, taker)?;
         let withheld_pages = self.withheld_pages(&self.needs[&group]);
         if withheld_pages > 0 && !self.memory_holds(more_pages + withheld_pages) {
             self.awaits_freed = true;
@@ -432,7 +456,7 @@ impl<S> Host<S> {
     /// What storage must know, by the last [measurement](Room::measure).
     pub fn demand(&self) -> Demand {
         let least_pages = (self.budget.doubled_bytes / PAGE_BYTES) as u64;
-        self.room.demand(self.disk.logged_bytes(), self.room.shrunken(least_pages))
+        self.room.demand(self.disk.logged_bytes(), self.room.fold().or(self.room.shrunken(least_pages)))
     }
 
     /// How many bytes of undecided tries one group may have.
@@ -457,10 +481,12 @@ impl<S> Host<S> {
         let share = free_pages / replicas;
         let all_wanted = room.totals.wanted_pages;
         let most = free_pages.saturating_sub(all_wanted - need.claim.wanted_pages).max(share);
+        let most = room.most_at_once(need).map_or(most, |pages| most.min(pages));
         // A failed disk writes no checkpoint, so nobody waits for one there. The replica stays behind instead.
         let has_failed = self.health.disk_low || self.health.checkpoints_hang;
         let withheld_pages = if has_failed { 0 } else { room.withheld_pages(need) };
         let at_once = free_pages.min(room.free_memory_pages().saturating_sub(withheld_pages));
+        let at_once = at_once.min(room.ready_pages(has_failed));
         let ready = at_once
             .checked_sub(all_wanted)
             .map_or(at_once / replicas, |rest| need.claim.wanted_pages + rest / replicas);
@@ -557,6 +583,9 @@ impl<S> Host<S> {
         taker: Taker,
     ) -> Result<(), Shortage> {
         let more_pages = self.room.check_memory(group, claim.pages, taker)?;
+        if entry_bytes > 0 && self.room.is_choked(taker) {
+            return Err(Shortage::Passing);
+        }
         if let Some(disk) = self.room.disk {
             self.check_disk(group, more_pages, entry_bytes, taker, &disk)?;
         }
@@ -677,6 +706,7 @@ impl<S> Host<S> {
             }
         });
         let need = self.room.needs.entry(group).or_default();
+        need.is_copied |= to_learner;
         need.is_unhoused = taken == Err(Shortage::Lasting);
         let cause = match (in_memory, taken) {
             (_, Ok(_)) => {
@@ -706,6 +736,7 @@ impl<S> Host<S> {
     /// Takes room for entries that lead through so many pages, though the group has since shrunk.
     pub(crate) fn pass_through(&mut self, group: GroupId, pages: u64) -> Result<(), Shortage> {
         self.room.check_memory(group, pages, Taker::Essential)?;
+        self.room.check_passage(group, pages)?;
         self.room.note_peak(group, pages);
         Ok(())
     }

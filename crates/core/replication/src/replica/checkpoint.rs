@@ -67,7 +67,7 @@ impl Checkpoint {
     /// A burst slows its node down, and with it every section that touches the node. So it takes the time that it has.
     fn bytes_per_s<S>(&self, cx: &Host<S>) -> u64 {
         let most = cx.settings.checkpoint_bytes_per_s;
-        if self.is_urgent || cx.health.disk_low || cx.room.needs_freed_pages() {
+        if self.is_urgent || cx.health.disk_low || cx.room.needs_freed_pages() || cx.room.needs_fold() {
             return most;
         }
         let log_bytes_per_s =
@@ -139,7 +139,7 @@ impl Checkpointer {
     ) {
         let checkpoint = self.running.get_or_insert_with(|| {
             let file = cx.random();
-            machine.open_stream(file);
+            machine.open_checkpoint(file);
             cx.room.note_checkpoint_begun(group, machine.pages());
             let pace = Pace { next_at: cx.clock.now };
             let began = (cx.clock.now, cx.disk.logged_bytes());
@@ -184,6 +184,7 @@ impl Checkpointer {
         while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
             let (chunks, last) = match machine.stream(file, cx.settings.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, false),
+                Streamed::Pending => break,
                 Streamed::Last(chunks) => (chunks, true),
                 Streamed::Overrun => {
                     tracing::warn!(group = %core.group, "writes have outrun a checkpoint, and are held back for the next");

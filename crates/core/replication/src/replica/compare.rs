@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::task::Poll;
 
 use holdfast_wire::comparison::{Digest, Divergence, Sample};
 use holdfast_wire::ids::{NodeId, Position};
@@ -28,6 +29,8 @@ pub(super) struct Comparison {
     from: Place,
     /// The digest that is to be made, and for whom.
     owed: Option<(Sample, NodeId)>,
+    /// The one that waits for cold pages.
+    late: Option<(Sample, NodeId)>,
     /// The last one that was made.
     made: Option<(Sample, Digest)>,
     /// For the next of Raft's messages to each peer.
@@ -285,13 +288,33 @@ impl Comparison {
         if let Some((sample, asker)) = self.owed.take_if(|(sample, _)| sample.at.index <= applied)
             && core.log().position(applied) == Some(sample.at)
         {
-            let digest = machine.digest(sample.from);
-            self.made = Some((sample, digest));
-            if asker == core.me {
-                self.note_answer(asker, sample, digest);
-            } else {
-                self.outbox.insert(asker, CompareMessage::Answer { sample, digest });
+            self.late = None;
+            match machine.digest(sample.from) {
+                Some(digest) => self.answer(core, sample, asker, digest),
+                None => self.late = Some((sample, asker)),
             }
+        }
+    }
+
+    /// Called in each round.
+    #[inline]
+    pub fn take_late_digest<M: StateMachine>(&mut self, core: &Core, machine: &mut M) {
+        if let Some((sample, asker)) = self.late
+            && let Poll::Ready(digest) = machine.take_late_digest()
+        {
+            self.late = None;
+            if let Some(digest) = digest {
+                self.answer(core, sample, asker, digest);
+            }
+        }
+    }
+
+    fn answer(&mut self, core: &Core, sample: Sample, asker: NodeId, digest: Digest) {
+        self.made = Some((sample, digest));
+        if asker == core.me {
+            self.note_answer(asker, sample, digest);
+        } else {
+            self.outbox.insert(asker, CompareMessage::Answer { sample, digest });
         }
     }
 }

@@ -89,7 +89,8 @@ impl<M: StateMachine> Replica<M> {
         let known_commit = self.core.applied();
         let Some(replay) = &mut self.core.replay else { return };
         match part {
-            ReplayPart::Chunk(_, bytes) if self.machine.load(&bytes).is_ok() => {}
+            ReplayPart::Chunk(_, file, offset, bytes)
+                if self.machine.load_stored(file, offset, &bytes).is_ok() => {}
             ReplayPart::Record(Record::Entry { entry, .. })
                 if (replay.applied + 1..=replay.log.last().index + 1).contains(&entry.at.index) =>
             {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, Members, Record, Remains};
+use holdfast_wire::disk::{Entry, FileId, Members, Record, Remains};
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::space::PageNo;
@@ -133,6 +133,11 @@ impl<M: StateMachine> Stored<M> {
     /// Returns false if the chunk is malformed.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> bool {
         self.machine.load(chunk).is_ok()
+    }
+
+    /// The same, for one that lies at this offset of the base.
+    pub fn load_stored_chunk(&mut self, file: FileId, offset: u64, chunk: &[u8]) -> bool {
+        self.machine.load_stored(file, offset, chunk).is_ok()
     }
 
     /// Whether the entry's term is later than any in the log so far.

@@ -3,6 +3,9 @@
 //! No command lets one page's bytes decide anything about another page, or about the books. So a state with some wrong pages
 //! can go on applying the log, and all the rest of it stays right.
 
+use std::task::Poll;
+
+use holdfast_pages::Hashed;
 use holdfast_wire::comparison::Digest;
 use holdfast_wire::message::{Decision, hash_of};
 use holdfast_wire::ops::Op;
@@ -10,6 +13,16 @@ use holdfast_wire::space::{Extent, PageNo, Place};
 
 use super::ranges::PageRanges;
 use super::state::State;
+
+fn finish(Hashed { sum, next }: Hashed, outcomes: impl FnOnce() -> (u64, u64)) -> Digest {
+    match next {
+        Some(next) => Digest { sum, next },
+        None => {
+            let (ledgers, commits) = outcomes();
+            Digest { sum: hash_of(&(sum, ledgers, commits)), next: 0 }
+        }
+    }
+}
 
 impl State {
     /// Replaces these pages by those of another state, which has applied exactly the same entries.
@@ -33,16 +46,25 @@ impl State {
 
     /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
     /// it. It leaves out the bytes that prepared tries write, since a leader may have enacted those already.
-    pub fn digest(&self, from: Place) -> Digest {
+    ///
+    /// None if a page is cold, and then it comes [later](State::take_late_digest).
+    pub fn digest(&self, from: Place) -> Option<Digest> {
         let (written, zeroed) = self.bytes_in_doubt();
-        let mut sum = self.digest_of_books();
-        if let Some(next) =
-            self.pages.digest(from, &mut sum, &written, |page| zeroed.first_in(page..page + 1))
-        {
-            return Digest { sum, next };
-        }
+        let zeroed = |page| zeroed.first_in(page..page + 1);
         // The outcomes may be many, so they are compared once in each pass.
-        Digest { sum: hash_of(&(sum, self.books.ledgers.digest(), self.books.commits.digest())), next: 0 }
+        let outcomes = || (self.books.ledgers.digest(), self.books.commits.digest());
+        match self.pages.digest(from, self.digest_of_books(), &written, zeroed) {
+            Ok(hashed) => Some(finish(hashed, outcomes)),
+            Err(may_be_last) => {
+                self.late_outcomes.set(if may_be_last { outcomes() } else { (0, 0) });
+                None
+            }
+        }
+    }
+
+    /// As of when it was asked for. None if it is given up.
+    pub fn take_late_digest(&mut self) -> Poll<Option<Digest>> {
+        self.pages.take_late_digest().map(|hashed| Some(finish(hashed?, || self.late_outcomes.get())))
     }
 
     /// The extents are ascending by page.

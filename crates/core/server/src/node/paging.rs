@@ -1,14 +1,84 @@
-//! What a driver does for reads that are [pending](holdfast_pages::Pending).
-//!
-//! Only the simulator evicts pages so far, so the server never has a fault to take. See `journal/decisions/page-store.md`.
+//! Cold pages, as the node sees them: their reads, the disk's speed, and the stores' chores. See `crates/core/pages/paging.md`.
 
+mod gauge;
+mod shares;
+mod start;
+
+use bytes::Bytes;
+use holdfast_wire::disk::{DiskEvent, DiskOp};
 use holdfast_wire::ids::{GroupId, HomeId};
 use holdfast_wire::space::{PageNo, page_at};
 
+pub(super) use self::gauge::DiskGauge;
+pub(super) use self::shares::may_page;
+use self::shares::{Store, share_memory};
+pub(super) use self::start::Start;
 use super::Node;
+use crate::machine::Machine;
 
 impl Node {
-    /// Makes the chosen pages of every home's replica cold. It visits them all.
+    /// At each tick.
+    pub(super) fn tend_pages(&mut self) {
+        self.cx.shared.pager.tick();
+        let homes = self.replicas.survey().filter_map(|(_, replica)| replica.machine.as_home());
+        if homes.fold(false, |has_work, home| home.state.tend_pages() | has_work) {
+            self.note_work();
+        }
+        if self.cx.shared.pager.has_unreadable_page() && !self.cx.alarms.must_reread_disk {
+            tracing::error!("a cold page cannot be read, so the node starts again and repairs it");
+            self.cx.alarms.must_reread_disk = true;
+        }
+        if may_page(&self.cx) && self.cx.room.needs_disk_measured() {
+            self.disk_gauge.advance(&mut self.cx);
+        }
+    }
+
+    /// Decides which pages stay in memory, which home folds next, and how far the homes may grow.
+    pub(super) fn plan_memory(&mut self) {
+        let ports = self.cx.shared.pager.ports();
+        let stores = ports.iter().map(|port| {
+            let group = GroupId::Home(port.home());
+            let replica = self.replicas.get(group).filter(
+                |replica| matches!(&replica.machine, Machine::Home(home) if home.state.has_port(port)),
+            );
+            Store {
+                group,
+                residency: port.residency(),
+                leads: replica.is_some_and(|replica| replica.leading().is_some()),
+                can_fold: replica.is_some_and(|replica| replica.takes_checkpoints(&self.cx)),
+            }
+        });
+        let stores = Vec::from_iter(stores);
+        let most_lines = share_memory(&stores, self.disk_gauge.is_fast(), self.start.is_some(), &mut self.cx);
+        for (port, lines) in ports.iter().zip(most_lines) {
+            let is_replaying =
+                self.replicas.get(GroupId::Home(port.home())).is_some_and(|it| it.is_replaying());
+            port.limit_cache(
+                self.start.as_ref().filter(|_| is_replaying).map_or(lines, Start::most_cached_lines),
+            );
+        }
+    }
+
+    /// A leader takes its pages at once, and the reads that were parked for them go on. Any other store takes them when it needs to.
+    pub(super) fn handle_pages_read(&mut self, ticket: u64, bytes: Option<Bytes>) {
+        if let Some((home, pages)) = self.cx.shared.pager.deliver(ticket, bytes)
+            && let Some(home) = self.replicas.stir(GroupId::Home(home)).and_then(|it| it.machine.as_home())
+        {
+            home.handle_page_ins(&pages);
+        }
+    }
+
+    /// How many cold pages its reads have waited for.
+    pub fn page_faults(&self) -> u64 {
+        self.cx.shared.pager.faults()
+    }
+
+    /// How many of its replicas' pages are on the disk alone.
+    pub fn cold_pages(&self) -> u64 {
+        self.cx.shared.pager.ports().iter().map(|port| port.residency().cold_pages).sum()
+    }
+
+    /// For tests: evicts the chosen pages of every home's replica, as far as their checkpoints have them. It visits them all.
     pub fn evict_pages(&mut self, mut is_chosen: impl FnMut(PageNo) -> bool) {
         for home in self.replicas.survey().filter_map(|(_, replica)| replica.machine.as_home()) {
             let store = &mut home.state.get().pages;
@@ -17,23 +87,11 @@ impl Node {
         }
     }
 
-    /// The cold pages that this round's reads have asked for. Each must be answered by [`Node::handle_page_in`].
-    pub fn take_page_faults(&mut self) -> Vec<(HomeId, PageNo)> {
-        let mut faults = Vec::new();
-        for (group, replica) in self.replicas.survey() {
-            if let (GroupId::Home(id), Some(home)) = (group, replica.machine.as_home())
-                && home.is_serving()
-            {
-                faults.extend(home.state.get().pages.take_faults().into_iter().map(|page| (id, page)));
-            }
-        }
-        faults
-    }
-
-    /// A cold page has been read.
-    pub fn handle_page_in(&mut self, home: HomeId, page: PageNo) {
-        if let Some(home) = self.replicas.stir(GroupId::Home(home)).and_then(|it| it.machine.as_home()) {
-            home.handle_page_in(page);
+    /// [`Node::digest`], for a node that may have cold pages. `read` does a [`DiskOp::ReadPages`] at once. None if one fails.
+    pub fn digest_reading(&self, home: HomeId, read: &dyn Fn(DiskOp) -> DiskEvent) -> Option<u64> {
+        match &self.replicas.get(GroupId::Home(home))?.machine {
+            Machine::Home(home) => home.state.inspect(|state| state.pages.whole_digest_reading(read)),
+            Machine::Root(_) => None,
         }
     }
 }

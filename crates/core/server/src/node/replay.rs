@@ -4,6 +4,7 @@ use holdfast_pages::Ration;
 use holdfast_wire::disk::{DiskOp, ReplayPart, ReplayProgress};
 use holdfast_wire::ids::{Epoch, GroupId};
 
+use super::paging::Start;
 use super::{Ending, Node};
 use crate::machine::{Machine, Replica};
 
@@ -42,10 +43,10 @@ impl Node {
         voters.map(|(group, replica)| (group, replica.leader_hint() == Some(self.cx.me())))
     }
 
-    /// `ration` is what the replaying homes' pages may take together.
-    pub(super) fn begin_replay(&mut self, ration: Ration) {
+    /// `start` has what the replaying homes' pages may take together.
+    pub(super) fn begin_replay(&mut self, start: Start) {
         tracing::info!("this node replays while it runs");
-        self.ration = Some(ration);
+        self.start = Some(start);
         (0..STEPS_IN_FLIGHT).for_each(|_| self.ask_for_replay());
     }
 
@@ -54,13 +55,17 @@ impl Node {
     }
 
     pub(super) fn handle_replayed(&mut self, parts: Vec<ReplayPart>, progress: ReplayProgress) {
-        let Some(ration) = self.ration.clone() else { return };
+        let Some(ration) = self.start.as_ref().map(|start| start.ration.clone()) else { return };
         for part in parts {
             if self.cx.alarms.ending.is_none()
                 && let Some(replica) = self.replicas.stir(part.group())
             {
                 replica.handle_replayed(part, &mut self.cx);
             }
+        }
+        if let Some(start) = &mut self.start {
+            let replaying = self.replicas.survey().filter(|(_, replica)| replica.is_replaying());
+            start.evict_if_short(replaying.filter_map(|(_, replica)| replica.machine.as_home()), &self.cx);
         }
         if progress == ReplayProgress::CaughtUp && self.cx.alarms.ending.is_none() {
             self.end_replays();
@@ -71,7 +76,7 @@ impl Node {
         if progress == ReplayProgress::More || self.is_replaying() {
             self.ask_for_replay();
         } else {
-            self.ration = None;
+            self.start = None;
         }
     }
 

@@ -7,7 +7,7 @@ use holdfast_pages::Ration;
 use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, Record, Remains, Replay};
+use holdfast_wire::disk::{Entry, FileId, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
@@ -15,6 +15,7 @@ use holdfast_wire::time::Now;
 use holdfast_wire::trust::DirectoryId;
 
 use super::Node;
+use super::paging::{Start, may_page};
 use super::replay::{recalled_epoch, set_ration};
 use crate::config::Config;
 use crate::host::{Host, log_budget_bytes, new_host};
@@ -35,7 +36,7 @@ pub struct TooLittleMemory {
 /// A node that is reading its disk. With an empty disk, call [`Restore::finish`] at once.
 pub struct Restore {
     cx: Host,
-    ration: Ration,
+    start: Start,
     groups: BTreeMap<GroupId, Stored>,
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
@@ -48,9 +49,9 @@ pub struct Restore {
 impl Restore {
     /// Starts with no replicas. The driver then replays the disk into it.
     pub fn new(config: Config) -> Restore {
-        // A start needs no old versions and no unflushed batches. So it goes on wherever the node could have been running.
-        let for_pages = config.memory_limit_bytes.saturating_sub(config.memory_budget_bytes as u64 / 2);
-        Restore::within(for_pages / BARE_PAGE_BYTES, config)
+        let restore = Restore::within(Start::bytes_for_pages(&config) / BARE_PAGE_BYTES, config);
+        restore.cx.shared.pager.switch(may_page(&restore.cx));
+        restore
     }
 
     /// One that keeps no page and no entry, and is good only for [`Restore::needed_bytes`].
@@ -62,13 +63,24 @@ impl Restore {
 
     fn within(most_pages: u64, config: Config) -> Restore {
         Restore {
-            ration: Ration::new(most_pages),
+            start: Start { ration: Ration::new(most_pages), is_cold: false },
             cx: new_host(config),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
             loose: BTreeMap::new(),
             halts: BTreeMap::new(),
+        }
+    }
+
+    /// Call after the group has grown. Its entries are applied first, since a few may make many pages.
+    fn evict_if_short(&mut self, group: GroupId) {
+        if self.cx.shared.pager.is_on()
+            && let Some(home) = self.groups.get_mut(&group).and_then(|stored| stored.machine.as_home())
+        {
+            home.state.get();
+            self.start
+                .evict_if_short(self.groups.values_mut().filter_map(|it| it.machine.as_home()), &self.cx);
         }
     }
 
@@ -82,13 +94,13 @@ impl Restore {
     pub fn needed_bytes(&mut self) -> u64 {
         let replayed = self.groups.values_mut().filter(|stored| !stored.is_deferred());
         replayed.for_each(|stored| set_ration(&mut stored.machine, None));
-        self.cx.shared.config.memory_needed_for(self.ration.needed_pages() * PAGE_MEMORY_BYTES)
+        self.cx.shared.config.memory_needed_for(self.start.ration.needed_pages() * PAGE_MEMORY_BYTES)
     }
 
     /// Starts a replica for each group that was found. One whose copy is unusable is repaired from its peers.
     pub fn finish(mut self, now: Now) -> Result<Node, TooLittleMemory> {
         let needed_bytes = self.needed_bytes();
-        if self.ration.is_exceeded() {
+        if self.start.ration.is_exceeded() {
             return Err(TooLittleMemory {
                 limit_bytes: self.cx.shared.config.memory_limit_bytes,
                 needed_bytes,
@@ -113,7 +125,7 @@ impl Restore {
         let replicas = self.groups.into_iter().map(start).collect();
         let mut node = Node::new(self.cx, replicas, now);
         if node.is_replaying() {
-            node.begin_replay(self.ration);
+            node.begin_replay(self.start);
         }
         Ok(node)
     }
@@ -137,7 +149,7 @@ impl Replay for Restore {
     }
 
     fn record(&mut self, record: Record) {
-        if self.ration.is_exceeded() {
+        if self.start.ration.is_exceeded() {
             // The rest is only counted.
             self.cx.inputs.budget.log_bytes = 0;
         }
@@ -145,7 +157,10 @@ impl Replay for Restore {
         let fits = match (record, self.groups.get_mut(&group)) {
             (Record::Base { at, members, .. }, _) => {
                 let mut stored = Stored::from_base(group, at, *members, &self.cx);
-                set_ration(&mut stored.machine, Some(self.ration.clone()));
+                set_ration(&mut stored.machine, Some(self.start.ration.clone()));
+                if let Some(home) = stored.machine.as_home() {
+                    home.state.get().pages.port().limit_cache(self.start.most_cached_lines());
+                }
                 self.groups.insert(group, stored);
                 // Storage hands over all bases before any entry.
                 let share_bytes = log_budget_bytes(&self.cx.shared.config, self.groups.len());
@@ -160,7 +175,9 @@ impl Replay for Restore {
                 stored.load_entry(entry)
             }
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
-                stored.load_state(term, vote, commit, blank, &mut self.cx)
+                let fits = stored.load_state(term, vote, commit, blank, &mut self.cx);
+                self.evict_if_short(group);
+                fits
             }
             _ => false,
         };
@@ -185,6 +202,13 @@ impl Replay for Restore {
         if self.groups.get_mut(&group).is_some_and(|stored| !stored.load_chunk(&bytes)) {
             self.checkpoint_damaged(group);
         }
+    }
+
+    fn stored_chunk(&mut self, group: GroupId, file: FileId, offset: u64, bytes: Bytes) {
+        if self.groups.get_mut(&group).is_some_and(|stored| !stored.load_stored_chunk(file, offset, &bytes)) {
+            self.checkpoint_damaged(group);
+        }
+        self.evict_if_short(group);
     }
 
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>) {

@@ -103,6 +103,8 @@ pub enum Message {
     AskSearch(GroupId, Vec<NodeId>),
     /// From level 3. None if that node's replica seeks nothing.
     Search(GroupId, Option<crate::status::Search>),
+    /// From level 3. Just before `Status`, from a node that has [cold pages](crate::status::NodeStatus::cold_pages).
+    ColdPages(u64),
 }
 
 impl Message {

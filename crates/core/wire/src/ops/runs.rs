@@ -55,6 +55,12 @@ impl<'a> Runs<'a> {
         Some(lines)
     }
 
+    /// Each one's place in the page, and its bytes.
+    pub fn iter(self) -> impl Iterator<Item = (usize, &'a [u8])> {
+        let mut reader = self.reader();
+        std::iter::from_fn(move || reader.run())
+    }
+
     /// Writes them into a whole page.
     #[inline]
     pub fn overlay(self, page: &mut [u8]) {

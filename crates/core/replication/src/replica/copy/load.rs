@@ -3,7 +3,7 @@
 //! To Raft and on the disk the copy is installed, and only the machine is still empty. So the replica keeps still, as if it were paused,
 //! which is always safe. It answers heartbeats alone, so that its leader keeps the entries that follow the copy.
 
-use holdfast_wire::disk::{Chunks, DiskEvent, DiskOp, FileId};
+use holdfast_wire::disk::{CHUNK_HEADER_BYTES, Chunks, DiskEvent, DiskOp, FileId};
 
 use crate::host::Host;
 use crate::machine::StateMachine;
@@ -13,11 +13,13 @@ const CHUNKS_PER_STEP: usize = 4;
 
 pub(in crate::replica) struct Loader {
     file: FileId,
+    /// Of the next chunk's header.
+    offset: u64,
 }
 
 impl Loader {
     pub fn begin<S>(file: FileId, cx: &mut Host<S>) -> Loader {
-        let loader = Loader { file };
+        let loader = Loader { file, offset: 0 };
         loader.ask(0, cx);
         loader
     }
@@ -29,7 +31,7 @@ impl Loader {
 
     /// Returns whether the machine is now whole.
     pub fn handle_disk<M: StateMachine>(
-        &self,
+        &mut self,
         machine: &mut M,
         event: &DiskEvent,
         cx: &mut Host<M::Shared>,
@@ -38,7 +40,11 @@ impl Loader {
         if *file != self.file {
             return false;
         }
-        let is_loaded = chunks.iter().all(|chunk| machine.load(chunk).is_ok());
+        let is_loaded = chunks.iter().all(|chunk| {
+            let offset = self.offset + CHUNK_HEADER_BYTES;
+            self.offset = offset + chunk.len() as u64;
+            machine.load_stored(self.file, offset, chunk).is_ok()
+        });
         match *rest {
             Chunks::Ended if is_loaded => return true,
             Chunks::More(offset) if is_loaded => self.ask(offset, cx),

@@ -4,7 +4,7 @@
 //! at a time, while it goes on serving. The follower [`receive`]s them into a new state beside its old one, and writes them to a checkpoint
 //! file as they come. Only when that file is sealed is Raft told of a snapshot, so a copy that breaks off changes nothing.
 //!
-//! Two large states would take twice the memory. So where the old one is large, the parts go only to the file. Once Raft has taken the
+//! Two large states would take twice the memory. So where the old one is large, or memory is short, the parts go only to the file. Once Raft has taken the
 //! copy, the old state is dropped, and the new one is [`load`]ed from there.
 //!
 //! If writes outrun the follower, they are held back while it [`chase`]s them.

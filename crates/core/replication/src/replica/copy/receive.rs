@@ -121,7 +121,8 @@ impl<M: StateMachine> CopyReceiver<M> {
         if !core.policy.is_small && !cx.admit_copy(incoming) {
             return;
         }
-        let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
+        let fits_beside = old_pages as usize * PAGE_BYTES <= cx.budget.doubled_bytes
+            && (core.policy.is_small || !cx.room.may_evict());
         tracing::info!(group = %core.group, from, "receiving a copy");
         self.inbound = Some(Inbound {
             from,

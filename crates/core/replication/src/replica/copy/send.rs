@@ -64,6 +64,7 @@ impl Outbound {
             let one_in = if self.next_number == 0 { FIRST_PART_ONE_IN } else { 1 };
             let (chunks, end) = match machine.stream(self.copy, cx.settings.chunk_bytes.div_ceil(one_in)) {
                 Streamed::More(chunks) => (chunks, None),
+                Streamed::Pending => break,
                 Streamed::Last(chunks) => (chunks, Some(core.applied_state())),
                 Streamed::Overrun => return false,
             };

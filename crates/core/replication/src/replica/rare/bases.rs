@@ -14,18 +14,23 @@ use crate::replica::checkpoint::Sealed;
 use crate::replica::compare::Comparison;
 use crate::replica::copy::Loader;
 use crate::replica::membership::Membership;
-use crate::replica::{Replica, copy};
+use crate::replica::{Mode, Replica, copy};
 
 impl<M: StateMachine> Replica<M> {
     pub(in crate::replica) fn advance_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
         let sealed = self.checkpointer.advance(&self.core, &mut self.machine, cx);
-        self.core.outruns = self.checkpointer.outruns(cx);
+        self.core.outruns = self.checkpointer.outruns(cx).max(cx.room.restraint(self.core.group));
         let Some(Sealed { file, at, members }) = sealed else { return };
         let force = self.repair.force_due_with_base();
         self.write_base(Some(file), at, members, cx);
         if let Some(generation) = force {
             self.go_on_alone(generation, Bytes::new(), cx);
         }
+    }
+
+    /// Whether it would begin one if storage asked.
+    pub fn takes_checkpoints(&self, cx: &Host<M::Shared>) -> bool {
+        self.mode(cx) != Mode::Loading && !self.is_replaying() && !self.durability.needs_base()
     }
 
     pub(in crate::replica) fn handle_copy(
@@ -42,6 +47,7 @@ impl<M: StateMachine> Replica<M> {
                 self.receiver.abandon(&self.core, cx);
                 return self.core.send(from, ReplicaBody::CopyRefused { copy }, cx);
             }
+            cx.room.note_copy(self.core.group);
             let mut old_pages = self.machine.pages() + self.salvaged_pages();
             if self.is_replaying() && !self.core.policy.is_small {
                 // Its machine is still growing, so no second one fits beside it.
@@ -116,6 +122,9 @@ impl<M: StateMachine> Replica<M> {
         self.core.is_damaged = false;
         self.durability.note_base(makes_whole);
         cx.room.note_base(group);
+        if let Some(file) = file {
+            self.machine.rebase(file);
+        }
         self.checkpointer.note_base();
         self.receiver.misfits = 0;
         cx.disk.log(Record::Base { group, file, at, members: Box::new(members) });

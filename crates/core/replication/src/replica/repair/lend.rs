@@ -1,8 +1,9 @@
 //! Answering a peer that is being repaired. Any replica does, whatever its own condition: entries come from its disk, where each
-//! has a checksum, and pages from its memory, with word of which are wrong.
+//! has a checksum, and pages from its state, with word of which are wrong.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use holdfast_wire::disk::DiskOp;
 use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{HeldState, Inventory, RepairMessage, ReplicaBody, ReplicaMessage, StatePart};
@@ -74,6 +75,8 @@ impl Loan {
     fn make_parts<M: StateMachine>(&mut self, state: &mut Lendable<M>, chunk_bytes: usize) {
         match state.machine.stream(self.opening, chunk_bytes) {
             Streamed::More(chunks) => self.parts.extend(chunks.into_iter().map(StatePart::Chunk)),
+            // The asker takes it for progress, and comes back at once.
+            Streamed::Pending => self.parts.push_back(StatePart::Chunk(Bytes::new())),
             Streamed::Last(chunks) => {
                 self.parts.extend(chunks.into_iter().map(StatePart::Chunk));
                 if let Some(lost) = state.lost {

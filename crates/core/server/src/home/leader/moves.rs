@@ -272,6 +272,9 @@ impl Moves {
             let Some((chunks, ended)) = state.pages.stream(SLOT_STREAM, cx.shared.config.chunk_bytes) else {
                 return false;
             };
+            if chunks.is_empty() && !ended {
+                break;
+            }
             it.parts.extend(chunks);
             caught_up = ended;
         }

@@ -264,11 +264,16 @@ fn only_so_many_requests_wait() {
 #[test]
 fn a_read_of_a_cold_page_keeps_its_claim() {
     let mut bench = Bench::serving();
-    bench.state.pages.load(P, 0, &[7; 8], START);
+    bench.cx.shared.pager.switch(true);
+    bench.state.pages.connect(bench.cx.shared.pager.open_port(0));
+    let image = [7; holdfast_wire::space::PAGE_BYTES];
+    bench.state.pages.load(P, 0, &image, START);
+    bench.state.pages.note_loaded(P, 1, 0);
     bench.state.pages.evict(P);
     assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
-    assert_eq!(bench.state.pages.take_faults(), [P]);
-    bench.state.pages.page_in(P);
+    bench.cx.shared.pager.submit_reads(drop);
+    assert_eq!(bench.cx.shared.pager.deliver(1, Some(image.to_vec().into())), Some((0, vec![P])));
+    bench.state.pages.take_arrivals();
     bench.leader.handle_page_in(P);
     let answer = bench.answer_after(Duration::ZERO);
     assert!(matches!(&answer, Some(HomeReply::Data { bytes, .. }) if bytes[..] == [7; 8]), "{answer:?}");

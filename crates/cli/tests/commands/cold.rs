@@ -1,0 +1,73 @@
+//! Data that exceeds the nodes' memory.
+
+use std::time::Duration;
+
+use holdfast::{Addr, Error, SPACE_BASE, Space};
+use holdfast_testbed::Cluster;
+
+use crate::{assert_contains, attach, succeeds};
+
+/// Each node has 24 MiB for it.
+const DATA_MIB: u64 = 64;
+const MIB: u64 = 1 << 20;
+const PAGE: u64 = 4096;
+
+fn bytes_of(mebibyte: u64, count: i64) -> Vec<u8> {
+    let page = [&count.to_le_bytes()[..], &[mebibyte as u8 + 1; PAGE as usize - 8]].concat();
+    page.repeat((MIB / PAGE) as usize)
+}
+
+/// Adds to the first word of each page, and reads none.
+fn count_up(space: &Space) {
+    for first in (0..DATA_MIB).map(|mebibyte| SPACE_BASE + mebibyte * MIB) {
+        let pages = (first..first + MIB).step_by(PAGE as usize);
+        space.run(|section| pages.clone().try_for_each(|at| section.add(Addr(at), 1))).unwrap();
+    }
+}
+
+#[test]
+fn more_data_than_memory_outlasts_kills_and_a_backup() {
+    let mut cluster = Cluster::create(3, 3, |_| ());
+    cluster.set_node_args(&["--memory-limit", "40MiB", "--memory-budget", "16MiB"]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let space = attach(cluster.folder());
+    space.set_timeout(Duration::from_secs(120));
+    let is_slow = |cluster: &Cluster| (0..3).any(|node| cluster.log(node).contains("reads too slowly"));
+    for mebibyte in 0..DATA_MIB {
+        match space.run(|section| section.write(Addr(SPACE_BASE + mebibyte * MIB), &bytes_of(mebibyte, 0))) {
+            Err(Error::NoSpace(_)) if is_slow(&cluster) => return holdfast_known::skip("a faster disk"),
+            written => written.unwrap(),
+        }
+    }
+    let status = cluster.wait_healthy();
+    assert!(status.nodes.iter().all(|node| node.cold_bytes > DATA_MIB * MIB / 2), "{status}");
+    assert_contains(
+        &succeeds(cluster.folder(), "status --cluster cluster.toml"),
+        "on disk alone, on 3 nodes",
+    );
+
+    count_up(&space);
+    let leader = cluster.leader_of(0);
+    cluster.kill(leader);
+    count_up(&space);
+    cluster.start_node(leader);
+    cluster.wait_healthy();
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.wait_healthy();
+    count_up(&space);
+    succeeds(cluster.folder(), "backup --cluster cluster.toml --out saved");
+
+    let restored = Cluster::start(1, 2);
+    let saved = cluster.folder().join("saved");
+    succeeds(restored.folder(), &format!("restore --cluster cluster.toml --from {}", saved.display()));
+    for space in [space, attach(restored.folder())] {
+        for mebibyte in 0..DATA_MIB {
+            let mut bytes = vec![0; MIB as usize];
+            space.run(|section| section.read(Addr(SPACE_BASE + mebibyte * MIB), &mut bytes)).unwrap();
+            assert!(bytes == bytes_of(mebibyte, 3), "mebibyte {mebibyte} differs");
+        }
+    }
+    cluster.assert_none_died();
+}

@@ -1,0 +1,246 @@
+//! What a node's stores share so that their pages can be cold: the reads that they ask of the disk, and the node's memory.
+//!
+//! A store may be on a helper thread, or be a draft that a repair holds. So the node never goes to a store for this. Each has a
+//! [`Port`], where it leaves its wishes and figures, and finds what has arrived.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use bytes::Bytes;
+use holdfast_wire::disk::{DiskOp, FileId};
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use rustc_hash::FxHashMap;
+
+/// Images that lie this close together are read as one, up to the most.
+const MOST_GAP_BYTES: u64 = 16 << 10;
+const MOST_READ_BYTES: u64 = 256 << 10;
+
+/// Where a page's image is, and the checksum that it must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Location {
+    pub file: FileId,
+    pub offset: u64,
+    pub sum: u32,
+}
+
+#[derive(Debug)]
+pub(crate) struct Arrival {
+    pub page: PageNo,
+    pub location: Location,
+    /// Not checked yet. None if the file was gone.
+    pub bytes: Option<Bytes>,
+}
+
+/// Where a store's pages are.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Residency {
+    /// All that hold bytes.
+    pub pages: u64,
+    /// The runs that those are in.
+    pub runs: u64,
+    /// Those whose bytes are on the disk alone.
+    pub cold_pages: u64,
+    /// What the changes to those take.
+    pub patch_bytes: u64,
+    /// The lines of warm pages that eviction would free, since the checkpoint has them as they are.
+    pub cached_lines: u64,
+    /// Whether it keeps track of its checkpoint, which takes [`Residency::RUN_BYTES`] for each run.
+    pub has_images: bool,
+    /// It has yet to drop the patches that its new checkpoint has.
+    pub has_just_folded: bool,
+}
+
+impl Residency {
+    /// See [`Residency::has_images`].
+    pub const RUN_BYTES: u64 = 1 << 10;
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// One store's side of the [`Pager`].
+#[derive(Debug, Default)]
+pub struct Port {
+    home: HomeId,
+    node: Arc<Signals>,
+    wishes: Mutex<Vec<(Location, PageNo)>>,
+    arrivals: Mutex<Vec<Arrival>>,
+    residency: Mutex<Residency>,
+    most_cached_lines: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+struct Signals {
+    is_on: AtomicBool,
+    has_wishes: AtomicBool,
+    has_unreadable_page: AtomicBool,
+    ticks: AtomicU32,
+    faults: AtomicU64,
+}
+
+/// For the node.
+impl Port {
+    /// Whose pages the store has. A home may have several stores, while it is copied or repaired.
+    pub fn home(&self) -> HomeId {
+        self.home
+    }
+
+    /// As of the store's last [chores](crate::PageStore::tend).
+    pub fn residency(&self) -> Residency {
+        *lock(&self.residency)
+    }
+
+    /// The store evicts pages until it has no more [cached lines](Residency::cached_lines). With no limit, it reads its cold pages in.
+    pub fn limit_cache(&self, most_lines: u64) {
+        self.most_cached_lines.store(most_lines, Relaxed);
+    }
+
+    /// Whether the store should be [tended](crate::PageStore::tend).
+    pub fn has_work(&self) -> bool {
+        let Residency { cached_lines, cold_pages, has_images, has_just_folded, .. } = self.residency();
+        has_just_folded
+            || !lock(&self.arrivals).is_empty()
+            || cached_lines > self.most_cached_lines()
+            || (cold_pages > 0 && self.most_cached_lines() == u64::MAX)
+            || (has_images && !self.is_on())
+    }
+}
+
+/// For its store.
+impl Port {
+    pub(crate) fn is_on(&self) -> bool {
+        self.node.is_on.load(Relaxed)
+    }
+
+    pub(crate) fn ticks(&self) -> u32 {
+        self.node.ticks.load(Relaxed)
+    }
+
+    pub(crate) fn most_cached_lines(&self) -> u64 {
+        self.most_cached_lines.load(Relaxed)
+    }
+
+    pub(crate) fn read(&self, page: PageNo, location: Location) {
+        lock(&self.wishes).push((location, page));
+        self.node.has_wishes.store(true, Relaxed);
+    }
+
+    pub(crate) fn count_fault(&self) {
+        self.node.faults.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn take_arrivals(&self) -> Vec<Arrival> {
+        std::mem::take(&mut lock(&self.arrivals))
+    }
+
+    pub(crate) fn report(&self, residency: Residency) {
+        *lock(&self.residency) = residency;
+    }
+
+    pub(crate) fn report_unreadable(&self) {
+        self.node.has_unreadable_page.store(true, Relaxed);
+    }
+}
+
+#[derive(Debug)]
+struct Read {
+    port: Weak<Port>,
+    /// Ascending, and in one file.
+    images: Vec<(Location, PageNo)>,
+}
+
+/// A node has one.
+#[derive(Debug, Default)]
+pub struct Pager {
+    signals: Arc<Signals>,
+    ports: Mutex<Vec<Weak<Port>>>,
+    reads: FxHashMap<u64, Read>,
+    tickets: u64,
+}
+
+impl Pager {
+    /// For a new store. While paging is on, it caches nothing until it is told otherwise.
+    pub fn open_port(&self, home: HomeId) -> Arc<Port> {
+        let most_cached_lines = AtomicU64::new(if self.is_on() { 0 } else { u64::MAX });
+        let port = Arc::new(Port { home, node: self.signals.clone(), most_cached_lines, ..Port::default() });
+        let mut ports = lock(&self.ports);
+        ports.retain(|port| port.strong_count() > 0);
+        ports.push(Arc::downgrade(&port));
+        port
+    }
+
+    /// Those of the stores that exist.
+    pub fn ports(&self) -> Vec<Arc<Port>> {
+        lock(&self.ports).iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Whether the stores keep track of their checkpoints, without which no page can be evicted.
+    pub fn is_on(&self) -> bool {
+        self.signals.is_on.load(Relaxed)
+    }
+
+    /// A store that has cold pages goes on regardless.
+    pub fn switch(&self, is_on: bool) {
+        self.signals.is_on.store(is_on, Relaxed);
+    }
+
+    /// A page that a reader has asked for stays for a few of these.
+    pub fn tick(&self) {
+        self.signals.ticks.fetch_add(1, Relaxed);
+    }
+
+    /// How many cold pages readers have waited for.
+    pub fn faults(&self) -> u64 {
+        self.signals.faults.load(Relaxed)
+    }
+
+    /// Whether a page's image has failed to be read several times over. Whoever needs that page waits for good.
+    pub fn has_unreadable_page(&self) -> bool {
+        self.signals.has_unreadable_page.load(Relaxed)
+    }
+
+    /// Submits the reads that the stores have asked for. Each must be answered by [`Pager::deliver`].
+    #[inline]
+    pub fn submit_reads(&mut self, mut submit: impl FnMut(DiskOp)) {
+        if !self.signals.has_wishes.load(Relaxed) {
+            return;
+        }
+        self.signals.has_wishes.store(false, Relaxed);
+        for port in self.ports() {
+            let mut wishes = std::mem::take(&mut *lock(&port.wishes));
+            wishes.sort_unstable();
+            wishes.dedup();
+            let mut rest = &wishes[..];
+            while let Some(&(Location { file, offset, .. }, _)) = rest.first() {
+                let joins = |pair: &&[(Location, PageNo)]| {
+                    let (last, next) = (pair[0].0, pair[1].0);
+                    next.file == file
+                        && next.offset <= last.offset + PAGE_BYTES as u64 + MOST_GAP_BYTES
+                        && next.offset < offset + MOST_READ_BYTES
+                };
+                let images;
+                (images, rest) = rest.split_at(1 + rest.windows(2).take_while(joins).count());
+                let bytes = (images[images.len() - 1].0.offset - offset) as usize + PAGE_BYTES;
+                self.tickets += 1;
+                self.reads.insert(self.tickets, Read { port: Arc::downgrade(&port), images: images.into() });
+                submit(DiskOp::ReadPages { ticket: self.tickets, file, offset, bytes });
+            }
+        }
+    }
+
+    /// Leaves what was read for its store, which takes it when it is next tended. Returns the pages that it was about.
+    pub fn deliver(&mut self, ticket: u64, bytes: Option<Bytes>) -> Option<(HomeId, Vec<PageNo>)> {
+        let Read { port, images } = self.reads.remove(&ticket)?;
+        let port = port.upgrade()?;
+        let arrival = |&(location, page): &(Location, PageNo)| {
+            let start = (location.offset - images[0].0.offset) as usize;
+            let whole = bytes.as_ref().filter(|bytes| start + PAGE_BYTES <= bytes.len());
+            Arrival { page, location, bytes: whole.map(|bytes| bytes.slice(start..start + PAGE_BYTES)) }
+        };
+        lock(&port.arrivals).extend(images.iter().map(arrival));
+        Some((port.home, images.into_iter().map(|(_, page)| page).collect()))
+    }
+}

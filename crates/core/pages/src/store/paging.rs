@@ -1,0 +1,156 @@
+//! Cold pages, and their past.
+//!
+//! A write to a cold page cannot keep the bytes that it replaces. So its patch keeps its time, and becomes an undo record when the page
+//! is read in. Nobody can read the page's past before that.
+
+use std::sync::Arc;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::chunk::Piece;
+use holdfast_wire::disk::FileId;
+use holdfast_wire::ops::{Op, add_to};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::time::Time;
+
+use super::{PageStore, Pending};
+use crate::pager::Port;
+use crate::pages::{NO_UNDO, Want};
+
+/// How many pages each chore visits at a time.
+const TENDED_PAGES: usize = 4096;
+
+impl PageStore {
+    /// Without this, no page is ever cold.
+    pub fn connect(&mut self, port: Arc<Port>) {
+        self.pages.port = port;
+    }
+
+    /// Where it leaves its figures.
+    pub fn port(&self) -> &Arc<Port> {
+        &self.pages.port
+    }
+
+    /// Asks for all the cold ones among these pages at once. Pending on the last of them.
+    #[inline]
+    pub fn fetch(&self, pages: impl IntoIterator<Item = PageNo>) -> Result<(), Pending> {
+        if !self.pages.has_cold() {
+            return Ok(());
+        }
+        let is_cold =
+            |&page: &PageNo| self.pages.stored(page).is_cold() && self.pages.ask_for(page, Want::Reader);
+        pages.into_iter().filter(is_cold).last().map_or(Ok(()), |page| Err(Pending(page)))
+    }
+
+    /// Makes a page cold now, if the base has an image of it. [`PageStore::tend`] does that by itself.
+    pub fn evict(&mut self, page: PageNo) {
+        self.pages.evict(page);
+    }
+
+    /// The checkpoint in this file is the home's base from now on, and any earlier one may be overwritten.
+    pub fn rebase(&mut self, file: FileId) {
+        self.pages.rebase(file);
+        self.pages.report();
+    }
+
+    /// Takes in the pages that have arrived, evicts others as its [`Port`] demands, and leaves its figures there.
+    pub fn tend(&mut self) {
+        self.take_arrivals();
+        self.pages.tend(TENDED_PAGES);
+    }
+
+    /// Only leaves its figures.
+    pub fn report(&self) {
+        self.pages.report();
+    }
+
+    /// The evicting alone. A store that is being loaded reads nothing in.
+    pub fn shed(&mut self) {
+        self.pages.shed(usize::MAX);
+        self.pages.report();
+    }
+
+    /// The first part of [`PageStore::tend`].
+    pub fn take_arrivals(&mut self) {
+        for arrival in self.pages.port.take_arrivals() {
+            self.offer_to_digest(&arrival);
+            if let Some(patches) = self.pages.take_in(&arrival) {
+                let keeps_past = self.needs_past(self.pages.stored(arrival.page).written_at);
+                patches.timed().for_each(|patch| self.redo(&patch, keeps_past));
+            }
+        }
+    }
+
+    /// Whether a reader may need what was there before a change at this time. If not, none ever will.
+    fn needs_past(&mut self, time: Time) -> bool {
+        self.versions.as_mut().is_some_and(|versions| !versions.forgo(time))
+            && !planted(Bug::ColdPageHasNoPast)
+    }
+
+    fn redo(&mut self, patch: &Piece<'_>, keeps_past: bool) {
+        let (extent, time) = patch.change().expect("a patch is of a page");
+        let mut sum = [0; 8];
+        let (bytes, added) = match *patch {
+            Piece::Add { delta, .. } => {
+                sum.copy_from_slice(self.pages.stored(extent.page).read(extent));
+                add_to(&mut sum, delta);
+                (&sum[..], Some(delta))
+            }
+            Piece::Bytes { bytes, .. } if !bytes.is_empty() => (bytes, None),
+            _ => (&[0; PAGE_BYTES][..], None),
+        };
+        match self.versions.as_mut().filter(|_| keeps_past) {
+            Some(versions) => versions.redo(&mut self.pages, extent, bytes, added, time),
+            None => self.pages.redo(extent, bytes, time, |_| NO_UNDO),
+        }
+    }
+
+    /// Makes the op's writes as patches. Returns false, and leaves them to the caller, unless its page is cold.
+    #[inline(never)]
+    pub(super) fn apply_to_cold(&mut self, op: Op, time: Time) -> bool {
+        let (Op::Write { page, .. } | Op::Add { page, .. }) = op else {
+            let Op::Scatter { lines, runs, .. } = op else { return false };
+            let page = lines.page;
+            let is_cold = self.stays_cold(page);
+            for (start, bytes) in runs.iter().filter(|_| is_cold) {
+                self.patch(&Piece::Bytes { page, start: start as u16, time, bytes }, time);
+            }
+            return is_cold;
+        };
+        if !self.stays_cold(page) {
+            return false;
+        }
+        match op {
+            Op::Write { bytes, .. } if bytes.len() == PAGE_BYTES && self.versions.is_none() => return false,
+            Op::Write { start, bytes, .. } => self.patch(&Piece::Bytes { page, start, time, bytes }, time),
+            Op::Add { start, delta, .. } => self.patch(&Piece::Add { page, start, time, delta }, time),
+            _ => unreachable!("it is one of those"),
+        }
+        true
+    }
+
+    /// Prepares a page for a patch. One that counts as zeroed loses its bytes instead, unless a reader may need them.
+    fn stays_cold(&mut self, page: PageNo) -> bool {
+        let record = self.pages.stored(page);
+        if !record.is_cold() {
+            return false;
+        }
+        if !self.needs_past(record.written_at) {
+            self.pages.settle(page);
+        }
+        match self.pages.take_zero(page) {
+            Some(time) if self.needs_past(time) => {
+                self.pages.patch(&Piece::Bytes { page, start: 0, time, bytes: &[] }, true)
+            }
+            Some(time) => self.pages.empty(page, time),
+            None => {}
+        }
+        self.pages.stored(page).is_cold()
+    }
+
+    /// A patch that is settled at once would cut off the page's undo records, which an earlier add may still need.
+    fn patch(&mut self, patch: &Piece<'_>, time: Time) {
+        let (Extent { page, .. }, _) = patch.change().expect("a patch is of a page");
+        let keeps_past = self.needs_past(time.max(self.pages.stored(page).written_at));
+        self.pages.patch(patch, keeps_past);
+    }
+}
