@@ -8,7 +8,7 @@ use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::{
     BatchPart, CallId, CallOutcome, Claim, FromExecutor, HomeReply, HomeRequest, Period, PinId, Plan,
-    ProcedureId, Read, Refusal, RequestId, ToExecutor, When,
+    ProcedureId, Read, ReadAhead, Refusal, RequestId, ToExecutor, When,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
@@ -360,6 +360,7 @@ pub(super) enum Query {
     List(Period, Place),
     Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
     Schedule(Box<Plan>),
+    Ahead(Box<ReadAhead>),
 }
 
 /// Which try a question is about, if [copies](holdfast_wire::copies) of a program have used the same id.
@@ -406,6 +407,7 @@ impl Query {
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
             Query::Watch { read_at, at, lines } => HomeRequest::Watch { request, read_at, at, lines },
             Query::Schedule(plan) => HomeRequest::Schedule(request, plan),
+            Query::Ahead(wanted) => HomeRequest::ReadAhead(request, wanted),
             Query::List(period, from) => HomeRequest::List(request, period, from),
             Query::Scan { period, pages, max_bytes } => {
                 HomeRequest::Scan { request, period, pages, max_bytes }
@@ -492,6 +494,8 @@ pub(super) enum News {
     },
     /// These lines are worth having in the cache.
     FetchAhead(HomeId, Lines),
+    /// So is all of the run with this number, when the link has room.
+    Warm(HomeId, u64),
     /// A home has said that a slot is no longer its own.
     Misrouted,
     /// This process cannot execute the procedure, so its calls of it are wanted back.

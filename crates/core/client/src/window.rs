@@ -1,4 +1,4 @@
-//! How much a backup or a restore has under way at once.
+//! How much a backup, a restore or a read ahead has under way at once.
 //!
 //! Too little leaves a quick link idle. Too much does not cross a narrow one within the timeout, however often it is tried.
 //! Long before that, heartbeats and other programs' messages wait behind it.
@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use holdfast_wire::layout::Timing;
+use holdfast_wire::timers::Timers;
 
 /// A link of 1 Mbit/s carries this in a fifth of the default timeout.
 const LEAST_BYTES: usize = 256 << 10;
@@ -30,11 +31,15 @@ pub struct Window {
 impl Window {
     /// It never grows past `most_bytes`.
     pub fn new(most_bytes: usize, timing: &Timing) -> Window {
+        Window::with(most_bytes, &timing.timers())
+    }
+
+    pub(crate) fn with(most_bytes: usize, timers: &Timers) -> Window {
         Window {
             bytes: LEAST_BYTES.min(most_bytes),
             least_bytes: LEAST_BYTES,
             most_bytes,
-            most_queueing: timing.timers().heartbeat,
+            most_queueing: timers.heartbeat,
             quickest: Duration::MAX,
         }
     }
@@ -53,6 +58,11 @@ impl Window {
     /// Its present size.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Some of a step did not come in time, and was done without.
+    pub(crate) fn halve(&mut self) {
+        self.bytes = (self.bytes / 2).max(self.least_bytes);
     }
 
     /// A step has ended, in which the link carried so many bytes. One that has failed counts as none.

@@ -90,7 +90,7 @@ fn rank_at_home(request: &HomeRequest) -> Rank {
             When::Latest { .. } => Rank::Program,
         },
         Confirm { .. } | Watch { .. } | AskChanges { .. } | FetchAhead(_) => Rank::ReadOnly,
-        List(..) | Scan { .. } => Rank::ReadOnly,
+        List(..) | Scan { .. } | ReadAhead(..) => Rank::ReadOnly,
         Prepare(_) | Decide(..) | Release(_) | Renew(_) | Echo(..) | Barrier(_) => Rank::Program,
         Schedule(..) | Unschedule(_) => Rank::Program,
         // Asking for an outcome aborts a try that is still open.

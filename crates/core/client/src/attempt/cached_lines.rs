@@ -7,7 +7,9 @@
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{FeedCursor, Subscriber};
-use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, OFFSET_LIMIT, PageNo, RUN_BYTES, each_line};
+use holdfast_wire::space::{
+    Extent, LINE_BYTES, LineMask, Lines, OFFSET_LIMIT, PAGES_PER_RUN, PageNo, RUN_BYTES, each_line,
+};
 use holdfast_wire::time::{Now, Span, Time};
 
 use super::reading::{Extents, covering};
@@ -30,6 +32,8 @@ pub struct LineUse {
     pub steps: u32,
     /// How many of those the cache has served in full.
     pub saved_trips: u32,
+    /// How many of those the cache's policy has been told of.
+    credited_trips: u32,
     /// The offset and length of what to bring along, if the read under way has to go to a home.
     pub companion: (u64, u64),
     /// How often a notice was too old for it.
@@ -88,6 +92,7 @@ impl<P: Port> Try<P> {
             self.this.lines.saved_trips += 1;
             return None;
         }
+        self.credit_saved_trips();
         let cache = &self.this.slot_map.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
         let subscribes = is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
@@ -185,6 +190,13 @@ impl<P: Port> Try<P> {
                 }
                 let mask = self.this.slot_map.cache.lines.worth_fetching_ahead(*home, extent.into());
                 self.ask_ahead(Lines { page: extent.page, mask });
+                let cache = &self.this.slot_map.cache;
+                if !self.this.scans.has_any()
+                    && cache.lines.absent(*home, extent.into()) != 0
+                    && cache.is_worth_warming(extent.page)
+                {
+                    self.port.tell(Note(News::Warm(*home, extent.page / PAGES_PER_RUN)));
+                }
             }
         }
     }
@@ -277,9 +289,17 @@ impl<P: Port> Try<P> {
             || self.this.slot_map.cache.lines.policy.hot_lines(extent.into()) != 0
     }
 
+    /// This cannot wait for the try's end: a cold program's first tries take seconds, and would use up the credit for subscribing.
+    fn credit_saved_trips(&mut self) {
+        let LineUse { saved_trips, credited_trips, .. } = &mut self.this.lines;
+        self.this.slot_map.cache.lines.policy.earn(*saved_trips - *credited_trips);
+        *credited_trips = *saved_trips;
+    }
+
     /// Call once, when the try is over.
-    pub(super) fn report_gains(&self) {
+    pub(super) fn report_gains(&mut self) {
         if self.mode() == Mode::Writing {
+            self.credit_saved_trips();
             self.this.slot_map.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
         }
     }

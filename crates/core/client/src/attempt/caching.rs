@@ -59,6 +59,9 @@ impl<P: Port> Try<P> {
         let mut needed = Vec::new();
         extents.retain(|extent| {
             match found.next() {
+                _ if let Some(bytes) = self.this.scans.pages.remove(&extent.page) => {
+                    drop(self.this.pinned.insert(extent.page, bytes))
+                }
                 Some(Lookup::Hit(bytes)) => drop(self.this.pinned.insert(extent.page, bytes)),
                 Some(Lookup::Hot) if !is_wide && self.this.reads.fetched(extent.page).1 == 0 => return true,
                 _ if !cacheable => return true,
@@ -86,7 +89,8 @@ impl<P: Port> Try<P> {
         Ok(reads.collect())
     }
 
-    fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
+    fn worth_fetching_with(&mut self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
+        let ahead = self.lines_ahead();
         let (cache, slot_map, pinned) = (&self.this.slot_map.cache, &self.this.slot_map, &self.this.pinned);
         // The pages that it has taken from the cache show its width as well as those that it has waited for.
         let limit = (4usize.saturating_pow(self.this.round_trips) - 1)
@@ -97,14 +101,17 @@ impl<P: Port> Try<P> {
         } else {
             Vec::new()
         };
-        if let ([page], true) = (needed, is_wide) {
+        let is_absent = |&page: &PageNo| !cache.may_hold(slot_map.home_of(page), page, stamp);
+        pages.extend(ahead.iter().map(|lines| lines.page).filter(is_absent));
+        if let &[page] = needed {
             let first = page / PAGES_PER_RUN * PAGES_PER_RUN;
             let run = first..first + PAGES_PER_RUN;
-            if run.clone().any(|page| pinned.contains_key(&page)) {
-                pages.extend(run.filter(|&page| !cache.may_hold(slot_map.home_of(page), page, stamp)));
+            if is_wide && run.clone().any(|page| pinned.contains_key(&page)) || cache.is_worth_warming(page) {
+                pages.extend(run.filter(is_absent));
             }
         }
-        pages.retain(|&page| !pinned.contains_key(&page) && self.shared.is_reachable(slot_map.home_of(page)));
+        let is_held = |page| pinned.contains_key(&page) || self.this.scans.pages.contains_key(&page);
+        pages.retain(|&page| !is_held(page) && self.shared.is_reachable(slot_map.home_of(page)));
         pages
     }
 
@@ -115,6 +122,9 @@ impl<P: Port> Try<P> {
         let bytes = Bytes::copy_from_slice(data.bytes);
         if !optional {
             self.this.pinned.insert(page, bytes.clone());
+        } else if self.this.scans.has_any() {
+            // A full cache may have dropped it by the time that the scan gets there.
+            self.this.scans.pages.insert(page, bytes.clone());
         }
         let used = !optional && self.this.round_trips > WIDE_AFTER;
         self.this.slot_map.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);

@@ -71,6 +71,8 @@ pub struct History {
     awaited: Vec<Lines>,
     /// What the last try read, until the next has asked for it. Empty unless that can save round trips.
     last_reads: Vec<Lines>,
+    /// What the tries that scanned have read.
+    scanned: FxHashMap<PageNo, LineMask>,
     /// The cache served most of the last try's reads.
     was_cached: bool,
     walks_far: bool,
@@ -133,6 +135,23 @@ impl History {
         if self.follows_pointers || self.is_overtaken() {
             self.last_reads.extend(reads.read().take(MAX_REFETCHED_PAGES));
         }
+    }
+
+    pub fn remember_scans(&mut self, reads: &ReadSet, has_scanned: bool) {
+        if has_scanned {
+            reads.read().for_each(|Lines { page, mask }| *self.scanned.entry(page).or_default() |= mask);
+        }
+    }
+
+    /// The page's lines that a scan had better claim before it comes to them.
+    pub fn scanned_and_to_claim(&self, page: PageNo) -> LineMask {
+        self.scanned.get(&page).copied().filter(|_| !self.takes_extras()).unwrap_or(0)
+    }
+
+    /// The page's lines on which tries have lost, or for which they were queued.
+    pub fn contended_lines(&self, page: PageNo) -> LineMask {
+        let known = self.lost.iter().chain(&self.awaited).filter(|lines| lines.page == page);
+        known.fold(0, |mask, lines| mask | lines.mask)
     }
 
     /// The cache has saved the try that failed so many round trips, or usually does.

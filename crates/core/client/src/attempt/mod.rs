@@ -10,6 +10,7 @@ mod committing;
 mod confirming;
 mod history;
 mod moments;
+mod read_ahead;
 mod reading;
 mod scanning;
 mod scheduling;
@@ -38,6 +39,7 @@ use rustc_hash::FxHashMap;
 use self::cached_lines::LineUse;
 use self::history::History;
 pub use self::moments::Moment;
+use self::read_ahead::Scans;
 pub use self::scanning::{Changes, Copied, Copier};
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
@@ -128,6 +130,7 @@ struct Progress {
     /// A read-only try has let go of some of what it read.
     forgot_reads: bool,
     lines: LineUse,
+    scans: Scans,
     began: Now,
     /// How long it has waited for the cluster, if it is a retry.
     waited: Duration,
@@ -202,6 +205,7 @@ impl Progress {
             dropped: Vec::new(),
             forgot_reads: false,
             lines: LineUse::default(),
+            scans: Scans::default(),
             began,
             waited: Duration::ZERO,
             extensions: 0,
@@ -580,6 +584,7 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
+            self.history.remember_scans(&self.this.reads, self.this.scans.has_any());
             let usual_trips = self.this.slot_map.cache.lines.policy.usual_saved_trips();
             self.history.note_saved_trips(usual_trips.max(self.this.lines.saved_trips as usize));
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);

@@ -22,7 +22,7 @@ use crate::port::{Failure, Port, Query, Question, Questions, Task};
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
 /// An answer this small stays in the processor's cache on its way, and costs half as much for each byte.
-const MAX_EXTENTS_PER_READ: usize = 32;
+pub const MAX_EXTENTS_PER_READ: usize = 32;
 /// Beyond this a try lets go of the bytes that it has fetched.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and asks for the rest.
@@ -143,7 +143,10 @@ impl<P: Port> Try<P> {
                 let step = match missing.is_empty() {
                     false => {
                         let object = Extent::split(offset, into.len() as u64).next();
-                        self.fetch(&mut missing, cacheable && !has_changed, object).await
+                        self.this.scans.wanted = offset..offset + into.len() as u64;
+                        let fetched = self.fetch(&mut missing, cacheable && !has_changed, object).await;
+                        self.this.scans.wanted = 0..0;
+                        fetched
                     }
                     true => Box::pin(self.move_up()).await,
                 };
@@ -188,11 +191,11 @@ impl<P: Port> Try<P> {
     }
 
     fn held_bytes(&self) -> usize {
-        self.this.reads.held_bytes + self.this.pinned.len() * PAGE_BYTES
+        self.this.reads.held_bytes + (self.this.pinned.len() + self.this.scans.pages.len()) * PAGE_BYTES
     }
 
     #[inline]
-    fn has_room_to_fetch(&mut self, coming_bytes: usize) -> bool {
+    pub(super) fn has_room_to_fetch(&mut self, coming_bytes: usize) -> bool {
         let bytes = self.held_bytes() + coming_bytes;
         if bytes <= self.this.reads.checked_bytes + UNCHECKED_BYTES / 2 {
             return true;
@@ -212,6 +215,7 @@ impl<P: Port> Try<P> {
             Mode::Writing => self.this.reads.drop_pieces(),
             Mode::ReadOnly => {
                 self.this.pinned.clear();
+                self.this.scans.pages.clear();
                 self.this.reads.clear();
                 self.this.forgot_reads = true;
             }
@@ -297,6 +301,7 @@ impl<P: Port> Try<P> {
         if self.history.schedule.is_rehearsing() && Box::pin(self.fetch_for_rehearsal(extents)).await? {
             return Ok(());
         }
+        let ahead = self.ask_ahead_of_scan(&mut subscriber, extents);
         warm(&self.this.questions, 0..extents.len());
         let questions = std::mem::take(&mut self.this.questions);
         let when = |lines| self.latest(self.history.claim(lines));
@@ -305,6 +310,7 @@ impl<P: Port> Try<P> {
             self.subscribe(&mut questions, subscriber);
         }
         object.into_iter().for_each(|object| self.ask_for_extras(object, &mut questions));
+        questions.extend(ahead);
         Box::pin(self.fetch_and_keep(questions, extents)).await
     }
 
@@ -388,6 +394,7 @@ impl<P: Port> Try<P> {
                     None => return Err(GARBLED),
                 }
             }
+            self.keep_lines_ahead(&questions);
             self.this.slot_map.cache.note_seen(self.this.reads.newest);
         }
         recycle(&mut questions);

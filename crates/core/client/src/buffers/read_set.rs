@@ -241,6 +241,11 @@ impl ReadSet {
         }
     }
 
+    /// Likewise for one extent of bytes that are held already.
+    pub fn insert_guess(&mut self, extent: Extent, held: Held, span: Span) {
+        self.insert_piece(extent, held, span, Source::Guess);
+    }
+
     pub fn bytes(&self, held: Held, len: usize) -> &[u8] {
         let bytes = held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
         &bytes[held.at as usize..][..len]

@@ -207,6 +207,12 @@ impl LineCache {
         lines.mask & !valid & !self.policy.hot_lines(lines)
     }
 
+    /// Those of the lines that were never here, or have been evicted.
+    pub fn absent(&self, home: HomeId, lines: Lines) -> LineMask {
+        let had = self.read(self.shard_of(home, lines.page)).holdings(lines.page);
+        lines.mask & !(had.valid | had.changed)
+    }
+
     /// Those of the lines that have changed since they were cached, and are not write-hot.
     pub fn worth_fetching_again(&self, home: HomeId, lines: Lines) -> LineMask {
         let changed = self.read(self.shard_of(home, lines.page)).holdings(lines.page).changed;

@@ -29,7 +29,7 @@ use crossbeam_utils::CachePadded;
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{FeedCursor, LinesAhead, Notice, Subscriber};
-use holdfast_wire::space::{Border, Lines, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Border, Lines, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::time::{Span, Time};
 use holdfast_wire::voucher::{Vouched, Voucher};
 
@@ -211,6 +211,16 @@ impl Cache {
     /// Whether so many more bytes would fit.
     pub(super) fn has_room(&self, len: usize) -> bool {
         self.held_bytes() + len <= self.capacity_bytes
+    }
+
+    /// Runs that nobody has asked for never push anything out.
+    pub(super) fn has_room_to_warm(&self) -> bool {
+        !self.lines.is_full.load(Relaxed) && self.has_room(self.capacity_bytes / 32 + RUN_BYTES as usize)
+    }
+
+    /// A try has missed in this page. Returns whether to fetch all of its run.
+    pub(super) fn is_worth_warming(&self, page: PageNo) -> bool {
+        self.has_room_to_warm() && self.lines.policy.note_miss(page)
     }
 
     /// Pages and lines each give way while they have the larger part, and a home's pages while it has its share or more.

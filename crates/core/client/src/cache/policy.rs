@@ -5,9 +5,9 @@
 //! again stops subscribing, but for a sample.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU16, AtomicU32, AtomicU64};
 
-use holdfast_wire::space::{Border, LineMask, Lines, PageNo, each_line};
+use holdfast_wire::space::{Border, LineMask, Lines, PAGES_PER_RUN, PageNo, RUN_BYTES, each_line};
 
 use super::line_hash;
 
@@ -30,6 +30,8 @@ const LINES_PER_LINE_AHEAD: i64 = 4;
 /// The most credit that can be saved up, in reads or in lines.
 const MAX_CREDIT: i64 = 4096;
 const TRIES_AVERAGED: u64 = 8;
+/// With misses in so many of its pages, a run is wanted whole.
+const PAGES_BEFORE_WHOLE_RUN: u32 = 3;
 
 #[derive(Debug)]
 pub struct Policy {
@@ -38,6 +40,9 @@ pub struct Policy {
     heat: Box<[AtomicU16]>,
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
     pages: Box<[AtomicU64]>,
+    /// By the run's number: a tag, and the pages in which tries have missed. There is an entry for each run that the cache can hold.
+    /// So the runs of data that is far larger push each other out, and are seldom wanted whole.
+    missed_runs: Box<[AtomicU32]>,
     subscribing: Account,
     /// A moving average of the round trips that the cache has saved a try, times [`TRIES_AVERAGED`].
     saved_trips: AtomicU64,
@@ -109,6 +114,7 @@ impl Policy {
             border,
             heat: (0..len).map(|_| AtomicU16::new(0)).collect(),
             pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
+            missed_runs: (0..=capacity_bytes / RUN_BYTES as usize).map(|_| AtomicU32::new(0)).collect(),
             subscribing: Account::new(),
             saved_trips: AtomicU64::new(0),
             fetching_ahead: [Account::new(), Account::new()],
@@ -184,6 +190,20 @@ impl Policy {
         }
     }
 
+    /// Returns whether the page's run is now wanted whole. The library's own pages never are. Updates that race may be lost.
+    pub fn note_miss(&self, page: PageNo) -> bool {
+        if self.is_of_books(Lines { page, mask: 1 }) {
+            return false;
+        }
+        let (run, len) = (page / PAGES_PER_RUN, self.missed_runs.len() as u64);
+        let (entry, tag) = (&self.missed_runs[(run % len) as usize], u32::from((run / len) as u16));
+        let before = entry.load(Relaxed);
+        let pages = if before >> 16 == tag { before as u16 } else { 0 } | 1 << (page % PAGES_PER_RUN);
+        let is_wanted = pages.count_ones() >= PAGES_BEFORE_WHOLE_RUN;
+        entry.store(if is_wanted { 0 } else { tag << 16 | u32::from(pages) }, Relaxed);
+        is_wanted
+    }
+
     pub fn may_subscribe(&self) -> bool {
         self.subscribing.spend(1)
     }
@@ -204,9 +224,13 @@ impl Policy {
             .earn(i64::from(count) * LINES_PER_LINE_AHEAD);
     }
 
-    /// The cache has saved a try so many round trips.
+    /// The cache has saved so many more round trips.
+    pub fn earn(&self, saved_trips: u32) {
+        self.subscribing.earn(i64::from(saved_trips) * READS_PER_SAVED_TRIP);
+    }
+
+    /// It has saved a try so many in all.
     pub fn note_saved_trips(&self, count: u32) {
-        self.subscribing.earn(i64::from(count) * READS_PER_SAVED_TRIP);
         let sum = self.saved_trips.load(Relaxed);
         if sum != 0 || count != 0 {
             self.saved_trips.store(sum - sum.div_ceil(TRIES_AVERAGED) + u64::from(count), Relaxed);
@@ -265,7 +289,7 @@ mod tests {
         let subscribed = |reads| (0..reads).filter(|_| policy.may_subscribe()).count();
         subscribed(MAX_CREDIT);
         assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
-        policy.note_saved_trips(100);
+        policy.earn(100);
         assert_eq!(subscribed(700), 700);
     }
 
@@ -274,7 +298,7 @@ mod tests {
         let policy = Policy::new(Border::Low, 256 << 20);
         let kept_pages = |pages| (0..pages).filter(|_| policy.may_keep_unread(64)).count();
         assert_eq!(kept_pages(1 << 18), 256);
-        policy.note_saved_trips(100);
+        policy.earn(100);
         assert_eq!(kept_pages(1 << 18), 50);
     }
 }

@@ -59,6 +59,17 @@ pub struct Subscription {
     pub lines: Vec<Lines>,
 }
 
+/// Lines of one home that lie ahead of a writing try's scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadAhead {
+    /// The answer must hold at this time or later.
+    pub at_least: Time,
+    /// The lines.
+    pub lines: Vec<Lines>,
+    /// The cache that will keep them too.
+    pub subscriber: Option<Subscriber>,
+}
+
 /// Lines that were fetched ahead of need. All are subscribed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinesAhead {

@@ -7,7 +7,7 @@ use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::caching::{FeedCursor, IdleLines, LinesAhead, Notice, Subscriber, Subscription};
+use super::caching::{FeedCursor, IdleLines, LinesAhead, Notice, ReadAhead, Subscriber, Subscription};
 use super::{BatchPart, FromCaller, FromExecutor, Plan, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
 use crate::copies::Evidence;
@@ -145,6 +145,8 @@ pub enum HomeRequest {
     Schedule(RequestId, Box<Plan>),
     /// The section was told to start, and need no longer keep others from starting. Not answered.
     Unschedule(Age),
+    /// From level 3. Answered by `Data` whose extras are those of the lines that are not in use, or by `Failed`.
+    ReadAhead(RequestId, Box<ReadAhead>),
 }
 
 impl HomeRequest {
@@ -158,6 +160,7 @@ impl HomeRequest {
                 When::Peek => Time::ZERO,
             },
             Confirm { at, .. } | Watch { at, .. } | AskChanges { at, .. } => *at,
+            ReadAhead(_, wanted) => wanted.at_least,
             List(_, period, _) | Scan { period, .. } => period.stamp,
             Prepare(prepare) => prepare.after,
             Decide(_, Decision::Commit(time)) => *time,

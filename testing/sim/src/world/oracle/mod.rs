@@ -25,7 +25,7 @@ use holdfast_client::Cache;
 use holdfast_server::planted::take_commits;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, IdleLines, LinesAhead, Period, RequestId,
+    Decision, FeedCursor, FromCaller, FromExecutor, HomeReply, HomeRequest, IdleLines, Period, RequestId,
     RootReply, Subscriber, ToExecutor, When,
 };
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, Place, place_of, slot_of};
@@ -128,7 +128,8 @@ impl Oracle {
                 self.hear_request(from, *home, request)
             }
             Message::FromHome(home, HomeReply::Ahead(ahead), _) => {
-                self.hear_lines_ahead(from, to, *home, ahead, at)
+                let subscribed = self.subscribers.get(&to).map(|&subscriber| (subscriber, ahead.cursor));
+                self.hear_idle_lines(from, *home, &ahead.lines, subscribed, at)
             }
             Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events)), _) => {
                 self.sessions.hear_events(from, *home, *session, events, at);
@@ -168,6 +169,7 @@ impl Oracle {
             &HomeRequest::Decide(key, Decision::Commit(time)) => _ = self.times.insert(key, time),
             HomeRequest::FetchAhead(wanted) => _ = self.subscribers.insert(from, wanted.subscriber),
             HomeRequest::Read(id, _)
+            | HomeRequest::ReadAhead(id, _)
             | HomeRequest::List(id, ..)
             | HomeRequest::AskChanges { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
@@ -209,6 +211,9 @@ impl Oracle {
                     }
                 }
             }
+            (HomeRequest::ReadAhead(_, wanted), HomeReply::Data { cursor, extras: Some(idle), .. }) => {
+                self.hear_idle_lines(by, home, idle, wanted.subscriber.zip(*cursor), at)
+            }
             (HomeRequest::AskChanges { subscriber, .. }, HomeReply::Notice(_, notice)) => {
                 self.notices.hear(home, *subscriber, notice, at)
             }
@@ -235,12 +240,19 @@ impl Oracle {
         }
     }
 
-    fn hear_lines_ahead(&mut self, by: Peer, asker: Peer, home: HomeId, ahead: &LinesAhead, at: Micros) {
-        for claim in claims_of("lines ahead", &ahead.lines, by, at) {
-            if let Some(&subscriber) = self.subscribers.get(&asker) {
+    fn hear_idle_lines(
+        &mut self,
+        by: Peer,
+        home: HomeId,
+        idle: &IdleLines,
+        subscribed: Option<(Subscriber, FeedCursor)>,
+        at: Micros,
+    ) {
+        for claim in claims_of("lines ahead", idle, by, at) {
+            if let Some((subscriber, cursor)) = subscribed {
                 let span = Span { from: claim.span.until, ..claim.span };
                 let current = Claim { kind: LINE_NOTICE, by, at, extent: claim.extent, span, bytes: None };
-                self.notices.subscribe(home, subscriber, ahead.cursor, current);
+                self.notices.subscribe(home, subscriber, cursor, current);
             }
             self.claims.push(claim);
         }

@@ -4,16 +4,17 @@
 //! opacity. A span's end is a promise, so it stops short of every prepared write to those lines, and of the clock and the ceiling.
 //! If the time asked for lies beyond that, there is no answer yet, and the request is [`Blocked`].
 
+use bytes::Bytes;
 use holdfast_pages::Pending;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::arena::Arena;
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{
-    Claim, Extras, FeedCursor, HomeReply, IdleLines, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId,
-    Subscription, When,
+    Claim, Extras, FeedCursor, HomeReply, IdleLines, LinesAhead, MAX_READ_BYTES, Read, ReadAhead, Refusal,
+    RequestId, Subscription, When,
 };
-use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
+use holdfast_wire::space::{Extent, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
@@ -227,6 +228,25 @@ impl Source<'_> {
         let lines = self.idle_lines(&wanted.lines, state, cx)?;
         let subscribed = lines.pieces.iter().map(|&(lines, _)| lines);
         Some(LinesAhead { cursor: self.interests.feed.subscribe_lines(wanted.subscriber, subscribed), lines })
+    }
+
+    /// The idle ones among the lines. Cold pages are passed over and fetched, since the scan will come to them.
+    pub fn read_ahead(
+        &mut self,
+        request: RequestId,
+        wanted: &ReadAhead,
+        state: &State,
+        cx: &Host,
+    ) -> Result<HomeReply, Blocked> {
+        self.reach(wanted.at_least, state, cx)?;
+        let pages = wanted.lines.iter().map(|lines| lines.page).take(MAX_READ_BYTES / PAGE_BYTES);
+        _ = state.pages.fetch(pages.filter(|&page| Extent::whole(page).is_valid()));
+        let idle = self.idle_lines(&wanted.lines, state, cx).map(Box::new);
+        let cursor = idle.as_ref().zip(wanted.subscriber).map(|(idle, subscriber)| {
+            self.interests.feed.subscribe_lines(subscriber, idle.pieces.iter().map(|&(lines, _)| lines))
+        });
+        let span = Span { from: Time::ZERO, until: Promised::NOTHING };
+        Ok(HomeReply::Data { request, bytes: Bytes::new(), span, cursor, extras: idle, pinned_within: None })
     }
 
     /// Those of the lines that can be had without waiting for anybody, or making anybody wait. None if there are none.

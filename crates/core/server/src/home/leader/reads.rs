@@ -268,6 +268,7 @@ impl Reads {
                     HomeReply::Notice(id, source.interests.feed.notice(*subscriber, *cursor, until))
                 })
             }
+            HomeRequest::ReadAhead(_, wanted) => source.read_ahead(id, wanted, state, cx),
             HomeRequest::List(_, period, from) => source.list(id, *period, *from, state, cx),
             HomeRequest::Scan { period, pages, max_bytes, .. } => {
                 source.scan(waiter, *period, pages, *max_bytes, state, cx)
