@@ -107,6 +107,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [nonce](decisions/nonce.md): the cipher's library
 - [contention](decisions/contention.md): queueing, backing off, and how many tries to let in
 - [fair-waiting](decisions/fair-waiting.md): a busy line holds up only those who need it
+- [held-requests](decisions/held-requests.md): overload on busy lines waits in the program
 - [crowd](decisions/crowd.md): what twenty busy lines can serve, the nodes' rests, and the scheduler
 - [cached-walks](decisions/cached-walks.md): false heat, and waiting for notices
 - [hung-threads](decisions/hung-threads.md): claims that lapse and double, sections that starved, and timeouts that were not kept
@@ -129,6 +130,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [copies](decisions/copies.md): two processes with one memory, and what cannot be copied
 - [cache](decisions/cache.md): a cache of spans
 - [line-cache](decisions/line-cache.md): a cache of lines for writing tries
+- [read-ahead](decisions/read-ahead.md): scans, and warming a cold cache
 - [heap](decisions/heap.md): allocating inside sections
 - [plain-pointers](decisions/plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
 - [undoing-whole](decisions/undoing-whole.md): an exception undoes its whole section, and a dry run of its destructor shows what must stay

@@ -17,5 +17,6 @@ It writes 1.3 busy lines on average and reads more, so only a few can run side b
 **Why it is open.** The mean passes 2 s at about 45 ms for a commit, and the slowest at about 25 ms. Each busy line is written 22 times a second, so it is in useful hands for about half of the time. A scheduler that knew every section's lines in advance might gain up to a factor of two. The library learns them only by running the section. Beyond that it is [one-busy-line](one-busy-line.md).
 
 [The crowd](../decisions/crowd.md) has later figures, and the scheduler, which has moved the limit by about half. The test's commits of 60 ms are still beyond it.
+They are beyond each ideal scheduler there too, which knows all lines in advance and costs nothing: the best has a slowest section of 49 holds, or 2.9 s even if a hold were only the commit. That is the best order that we found, and no proof.
 
 **Test.** `crowd::and_so_they_do_on_slow_machines`. It is expected to fail.

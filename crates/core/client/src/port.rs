@@ -186,6 +186,8 @@ pub(super) enum Task {
     },
     /// Puts questions to homes side by side; at most [`MAX_QUESTIONS`].
     Ask(Option<Caller>, Questions),
+    /// Asks the scheduler when the try may start. Done with nothing, if the plan's patience ends before it is even asked.
+    Schedule(Caller, Box<Plan>),
     /// Has the cache's pages extended to `at`, and waits for these homes' only. `wide`: however many homes
     /// that takes.
     Extend {

@@ -56,7 +56,7 @@ impl SlowLog {
 }
 
 /// An offset, shown as the address by which the program knows it.
-struct Place(u64, Border);
+pub(crate) struct Place(pub u64, pub Border);
 
 impl Display for Place {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
@@ -98,12 +98,12 @@ impl Step {
                     Query::Read(read) if !read.extents.is_empty() => {
                         Step::Read { home: question.home, offset: read.extents[0].offset() }
                     }
-                    Query::Schedule(_) => Step::Scheduler,
                     _ => Step::Ask(question.home),
                 },
                 None => Step::Notices,
             },
             Task::Stamp { .. } | Task::Join => Step::Stamp,
+            Task::Schedule(..) => Step::Scheduler,
             Task::Commit(..) => Step::Commit,
             Task::Extend { .. } | Task::Notices(_) => Step::Notices,
             Task::Sleep | Task::Listen(_) | Task::Call(_) | Task::AwaitCall(_) => Step::BackOff,

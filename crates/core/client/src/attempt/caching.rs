@@ -58,10 +58,8 @@ impl<P: Port> Try<P> {
         let is_wide = self.this.round_trips >= WIDE_AFTER;
         let mut needed = Vec::new();
         extents.retain(|extent| {
-            match found.next() {
-                _ if let Some(bytes) = self.this.scans.pages.remove(&extent.page) => {
-                    drop(self.this.pinned.insert(extent.page, bytes))
-                }
+            let came_ahead = self.this.scans.pages.remove(&extent.page).map(Lookup::Hit);
+            match came_ahead.or(found.next()) {
                 Some(Lookup::Hit(bytes)) => drop(self.this.pinned.insert(extent.page, bytes)),
                 Some(Lookup::Hot) if !is_wide && self.this.reads.fetched(extent.page).1 == 0 => return true,
                 _ if !cacheable => return true,

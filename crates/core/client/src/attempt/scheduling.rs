@@ -10,7 +10,7 @@ use holdfast_wire::time::Now;
 use super::{State, Try};
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
-use crate::port::{Done, Failure, News, Note, Port, Query, Question, Questions, Task};
+use crate::port::{Done, Failure, News, Note, Port, Task};
 
 /// What a section's present try does about the scheduler.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -115,7 +115,6 @@ impl<P: Port> Try<P> {
             self.history.schedule.stage = self.ask_scheduler(end).await;
         }
         if self.is_scheduled() {
-            self.this.known = true;
             self.this.was_queued = true;
             self.port.tell(Note(News::Started(self.this.caller)));
         }
@@ -123,8 +122,7 @@ impl<P: Port> Try<P> {
     }
 
     async fn ask_scheduler(&mut self, end: Now) -> Stage {
-        let (home, timers, now) =
-            (scheduling_home(self.shared.home_count()), self.shared.timers, self.port.now());
+        let (home, now) = (scheduling_home(self.shared.home_count()), self.port.now());
         // A try that is bound to be slow would keep the others from starting.
         let is_fit = self.history.lost_home.is_none() && !self.shared.limps();
         if !is_fit || !self.shared.is_reachable(home) {
@@ -136,11 +134,14 @@ impl<P: Port> Try<P> {
             patience: end.saturating_sub(now),
             pages: self.history.schedule.pages.clone(),
         };
-        let asked = Questions::new(vec![Question::new(home, Query::Schedule(Box::new(plan)))]);
-        let deadline = end.saturating_add(self.port.timeout() / 4).min(now + timers.stall);
+        let deadline = end.saturating_add(self.port.timeout() / 4);
         self.this.stats.round_trips += 1;
-        let Ok(Done::Answers(mut asked)) = self.wait_for(deadline, Task::Ask(None, asked)).await else {
-            return Stage::Abandoned;
+        self.this.known = true;
+        let mut asked = match self.wait_for(deadline, Task::Schedule(self.this.caller, Box::new(plan))).await
+        {
+            Ok(Done::Answers(asked)) => asked,
+            Ok(_) => return Stage::Waiting,
+            Err(_) => return Stage::Abandoned,
         };
         match asked.questions.pop().and_then(|question| question.answer) {
             Some(HomeReply::Scheduled { may_start: true, .. }) => Stage::Started,

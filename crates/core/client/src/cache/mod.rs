@@ -21,7 +21,7 @@ mod tests;
 mod whereabouts;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock, RwLockReadGuard, Weak};
 
 use bytes::Bytes;
@@ -67,6 +67,8 @@ pub struct Cache {
     pub(super) leaps: Leaps,
     /// The latest [`Vouched`] that any of them has been given.
     vouched: CachePadded<AtomicU64>,
+    /// Likewise here because a program says that once, whichever coordinator finds it.
+    has_reported_overload: AtomicBool,
 }
 
 /// Spreads pages evenly, and keeps a page's lines side by side.
@@ -92,6 +94,7 @@ impl Cache {
             stamps_seen: CachePadded::default(),
             leaps: Leaps::default(),
             vouched: CachePadded::default(),
+            has_reported_overload: AtomicBool::new(false),
         }
     }
 
@@ -121,6 +124,21 @@ impl Cache {
 
     pub(super) fn border(&self) -> Border {
         self.lines.policy.border
+    }
+
+    pub(super) fn has_reported_overload(&self) -> bool {
+        self.has_reported_overload.load(Relaxed)
+    }
+
+    /// So many sections have long been waiting for the line at this offset.
+    pub(super) fn report_overload(&self, offset: u64, waiting: usize) {
+        if !self.has_reported_overload.swap(true, Relaxed) {
+            tracing::warn!(
+                "the line at {} limits this program: {waiting} of its sections wait for it, and a line serves one commit at a time. \
+                 Change it by an add or a declared call, or spread its data over more lines",
+                crate::slow_log::Place(offset, self.border())
+            );
+        }
     }
 
     pub(super) fn is_enabled(&self) -> bool {

@@ -68,6 +68,7 @@ impl<T> Rounds<T> {
         self.rounds.is_empty()
     }
 
+    /// Returns the first question's request, if they are sent.
     pub fn ask(
         &mut self,
         mut round: Round<T>,
@@ -75,17 +76,19 @@ impl<T> Rounds<T> {
         clock: &Clock,
         router: &mut Router,
         completions: &mut Completions<T>,
-    ) {
+    ) -> Option<RequestId> {
         let questions = &mut round.asked.questions;
         if questions.iter().any(|question| question.home as usize >= router.view().homes.len()) {
-            return completions.push(round.ticket, Err(Failure::Invalid("this cluster has no such home")));
+            completions.push(round.ticket, Err(Failure::Invalid("this cluster has no such home")));
+            return None;
         }
         if matches!(questions[0].query, Query::Watch { .. }) {
             round.due_at += MAX_WATCH + clock.timers().retry;
             if let Some(caller) = round.caller {
                 tries.stand_aside(caller.number, clock, router);
                 if let Some(kept) = self.kept.take_for(caller.number, questions, clock, router) {
-                    return self.resume(kept, round, tries, clock, router, completions);
+                    self.resume(kept, round, tries, clock, router, completions);
+                    return None;
                 }
             }
         }
@@ -114,6 +117,14 @@ impl<T> Rounds<T> {
             tries.note_lost_home(caller, clock, router);
         }
         self.rounds.insert(first, round);
+        Some(first)
+    }
+
+    /// A try's question that has been sent, and has no answer yet.
+    pub fn open_question(&self, request: RequestId) -> Option<(Caller, &Question)> {
+        let place = request % MAX_QUESTIONS as RequestId;
+        let round = self.rounds.get(&(request - place))?;
+        round.caller.zip(round.asked.questions.get(place as usize).filter(|it| it.answer.is_none()))
     }
 
     /// The reads that are out take no place in line when they are repeated, except a starved section's.
@@ -331,9 +342,7 @@ impl<T> Round<T> {
         }
         if expired {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
-            // A home's word that a read is queued holds until it would have been repeated.
-            let is_queued =
-                self.queued_at.is_some_and(|at| clock.since(at) < longest_resend + clock.timers().stall);
+            let is_queued = self.queued_at.is_some_and(|at| clock.since(at) < clock.timeouts.queued_for());
             if is_queued && self.asked.may_lose && router.is_alive(culprit.home, clock) {
                 if let Some(caller) = self.caller {
                     tries.leave_places_to_retry(caller.number, clock);

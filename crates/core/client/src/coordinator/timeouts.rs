@@ -105,6 +105,11 @@ impl Timeouts {
         self.timers.outage * 2
     }
 
+    /// A home's word that a read is queued holds until that would have been repeated.
+    pub fn queued_for(&self) -> Duration {
+        self.longest_resend() + self.timers.stall
+    }
+
     /// How long optional questions may keep their caller waiting.
     pub fn for_optional(&self) -> Duration {
         self.lags(3, self.timers.late_heartbeat() + self.queueing * 2)

@@ -9,16 +9,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_wire::ids::Age;
-use holdfast_wire::message::{LineUses, MAX_PLANNED_PAGES, Plan};
+use holdfast_wire::message::{LineUses, MAX_PLANNED_PAGES, MAX_SCHEDULED_PAGES, Plan};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 
 use super::claims::Waiter;
-
-/// Of all plans together. It bounds the memory and the time of a review. A section that finds no room starts at once.
-const MAX_PAGES: usize = 1 << 13;
 
 #[derive(Debug)]
 pub struct Scheduler {
@@ -79,7 +76,7 @@ impl Scheduler {
             return self.answers.push((waiter, true));
         }
         let pages: usize = self.sections.values().map(|section| section.plan.pages.len()).sum();
-        if pages >= MAX_PAGES || !(1..=MAX_PLANNED_PAGES).contains(&plan.pages.len()) {
+        if pages >= MAX_SCHEDULED_PAGES || !(1..=MAX_PLANNED_PAGES).contains(&plan.pages.len()) {
             return self.answers.push((waiter, true));
         }
         let stage_ends_at = now + plan.patience.min(self.timers.failover);
@@ -216,7 +213,7 @@ mod tests {
     fn a_section_that_finds_no_room_starts_at_once() {
         let mut scheduler = scheduler();
         let pages = vec![(7, LineUses { guarded: 1, changed: 1 }); MAX_PLANNED_PAGES];
-        let last = (MAX_PAGES / MAX_PLANNED_PAGES) as u64 + 1;
+        let last = (MAX_SCHEDULED_PAGES / MAX_PLANNED_PAGES) as u64 + 1;
         for nth in 1..=last {
             let plan =
                 Plan { age: age(nth), waited: Duration::MAX, patience: Duration::MAX, pages: pages.clone() };

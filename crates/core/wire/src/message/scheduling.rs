@@ -10,6 +10,9 @@ use crate::space::{LineMask, PageNo};
 /// A section with more pages than this is not scheduled.
 pub const MAX_PLANNED_PAGES: usize = 256;
 
+/// Of all plans together. It bounds the scheduler's memory and the time of a review. A section that finds no room starts at once.
+pub const MAX_SCHEDULED_PAGES: usize = 1 << 13;
+
 /// The home whose leader is the scheduler, for the lines of all `homes`. The first home's node usually leads the root too, and is the busiest.
 pub fn scheduling_home(homes: usize) -> HomeId {
     homes as HomeId - 1
