@@ -56,6 +56,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [trusted-disks](decisions/trusted-disks.md): a majority recovers by itself, if the log names each directory
 - [vote-before-replay](decisions/vote-before-replay.md): a restarted node votes from its end record, and reads its state meanwhile
 - [narrow-programs](decisions/narrow-programs.md): who decides how long others wait for a program with a bad link, and links that stand still
+- [one-verdict](decisions/one-verdict.md): one rule for who is late, stolen time, and what it did not delete
 - [peer-estimator](decisions/peer-estimator.md): machines that limp, and a failover that is quick where all is punctual
 - [grey-failures](decisions/grey-failures.md): when a leader that is alive should go
 - [out-of-reach](decisions/out-of-reach.md): a node leads only while those who need it can dial it, and pass full packets

@@ -1,7 +1,7 @@
 ---
 status: limit
 kind: overload
-summary: A leader that other work keeps from its core for 0.2 s is replaced. One that its own work has saturated gets 0.5 to 0.75 s.
+summary: A leader that other work keeps from its core for 0.2 s is replaced. One that its own work has saturated gets 0.75 s.
 workaround: Leave it a core, or raise `--failover-ms`.
 tests: [`a_leader_that_waits_for_a_core_keeps_its_home`](../../testing/sim/tests/suite/overload.rs)
 ---

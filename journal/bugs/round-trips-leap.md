@@ -1,11 +1,7 @@
 ---
-status: open
-kind: slow
-summary: If all round trips leap to over half a second at once, leaders are replaced for no need, and sections take up to 7 s.
-workaround: Raise `--failover-ms` on such a network.
-tests: [`leaders_keep_their_homes_when_all_round_trips_leap`](../../testing/sim/tests/suite/overload.rs)
+status: fixed
 ---
-# round-trips-leap: when all round trips leap at once, leaders are replaced (fixed in part)
+# round-trips-leap: when all round trips leap at once, leaders are replaced
 
 **How it shows.** Every machine's packets suddenly take 250 ms or more, and stay so. In the simulator each group then has one or two needless elections, and sections take up to 7 s. Up to 200 ms there is none.
 
@@ -22,7 +18,7 @@ Two rules then act. A leader stepped down after half a second without answers. A
 
 **Fix of the first.** A leader waits up to a second for a follower whose probes still come. A leap to 250 ms now causes no election, on three, five or six machines.
 
-**Why the second is open.** Until its peers' own slow trips are reported, a node sees just what it would see if it alone had turned late. Waiting for that word would add a slow trip to every hand-over from a node that does limp.
-At 300 ms there are up to six elections, and at 400 ms two for each group. A section of a few such round trips misses the 2 s with no election at all.
+**Fix of the second.** With [one verdict](../decisions/one-verdict.md), a node no longer holds its own fresh trips against its peers' stale word. Each peer compares it with that peer's other links, and those leap together.
+A section of a few such round trips still misses the 2 s, with no election at all.
 
-**Test.** `overload::leaders_keep_their_homes_when_all_round_trips_leap`. It demands no election up to 250 ms, and is expected to fail by 400 ms.
+**Test.** `overload::leaders_keep_their_homes_when_all_round_trips_leap` demands no election up to 400 ms.

@@ -1,11 +1,7 @@
 ---
-status: open
-kind: slow
-summary: Under a lasting loss of a few percent on all links, homes can change leaders a few times a minute for no gain.
-workaround: Mend the network.
-tests: [`nor_does_one_that_is_near_the_threshold`](../../testing/sim/tests/suite/grey.rs)
+status: fixed
 ---
-# slight-loss-moves-homes: a slight loss everywhere causes needless elections (fixed in part)
+# slight-loss-moves-homes: a slight loss everywhere causes needless elections
 
 **How it shows.** Every link loses 2% of its packets, and homes keep changing leaders: 10 elections in a simulated minute, in three groups. Each takes a few milliseconds.
 
@@ -25,7 +21,8 @@ These are elections in a minute, summed over three set-ups, and the slowest of e
 | **3** | 0 | 2 | 9 | 3 | 2 | 0.75 s | 0.65 s | 1.95 s |
 | 4 | 0 | 0 | 7 | 3 | 2 | 0.75 s | 0.85 s | 2.2 s |
 
-**What is open.** Near the threshold there are still up to five elections in a minute. A lasting suspicion of every node with two lossy links might end them, but then nobody could take over from a leader that turns late.
+That left up to five elections in a minute near the threshold.
 
-**Test.** `grey::a_slight_loss_that_all_suffer_causes_no_election`, and `nor_does_one_that_is_near_the_threshold`, which is expected to fail.
-The first demands no election at 2% either, which holds only under most seeds: with `HOLDFAST_SIM_RESEED=1` there were two.
+**Fix of the rest.** Where most of a node's other peers have lost packets within 5 s, a link must lose six packets more than 12% would. A machine that alone loses packets is still held to 4%, by itself or by its peers.
+
+**Tests.** `grey::a_slight_loss_that_all_suffer_causes_no_election` and `nor_does_one_that_is_near_the_threshold`.

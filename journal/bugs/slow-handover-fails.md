@@ -1,9 +1,5 @@
 ---
-status: open
-kind: slow
-summary: On disks whose flushes take 50 ms or more, hand-overs beside a writer can fail every 20 s without end, so that sections take over 2 s and `add` does not finish. It takes a node's restart, or an `add`.
-workaround: Use quicker disks, or stop the writers for a while.
-tests: [`leaders_are_handed_back_on_slow_disks_beside_a_writer`](../../testing/sim/tests/suite/hand_overs.rs), [`and_its_sections_keep_the_bound_meanwhile`](../../testing/sim/tests/suite/hand_overs.rs)
+status: fixed
 ---
 # slow-handover-fails: on slow disks, hand-overs depose their leaders every 20 s without end
 
@@ -24,6 +20,7 @@ tests: [`leaders_are_handed_back_on_slow_disks_beside_a_writer`](../../testing/s
 That reader also found a second cause. The successor gives up its own candidacy after 500 ms, while the votes are being flushed. That does not count as a backfire, so the next try has the short wait.
 The patch thus only narrows the bug, and brings another. There was no time to mend that.
 
-**Not tried.** Ending the long wait once the successor is silent for the failover time, and letting a candidate wait for its voters' flushes.
+**Fix.** A node knows how long its own flushes take. A hand-over gets three of them on top of its round trips, and so does an election in which a replica has voted. That replaced the 5 s that came after five elections in vain.
+Where only the successor's disk is slow, the leader waits for up to a second while that node is heard and its replica has stopped following. A successor that is paused or dead is silent, and gets no more than before.
 
-**Tests.** `leaders_are_handed_back_on_slow_disks_beside_a_writer` and `and_its_sections_keep_the_bound_meanwhile`, both expected to fail.
+**Tests.** `leaders_are_handed_back_on_slow_disks_beside_a_writer`, `and_its_sections_keep_the_bound_meanwhile` and `they_are_handed_back_to_a_node_whose_disk_alone_is_slow`. The finder's script was not run again.

@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: In a cluster that runs flat out, machines that stall for 0.4 s can take sections to 4 s. Real runs near full load have also [missed the bound with no known stall](../runs/restaged.md).
+summary: In a cluster that runs flat out, machines that stall for 0.4 s can take sections to 3 s. Real runs near full load have also [missed the bound with no known stall](../runs/restaged.md).
 workaround: Leave the machines some slack.
 tests: [`saturated_machines_that_stall_keep_the_bound`](../../testing/sim/tests/suite/saturated.rs)
 ---
@@ -9,10 +9,14 @@ tests: [`saturated_machines_that_stall_keep_the_bound`](../../testing/sim/tests/
 
 **Found by.** [Runs on FLEET](../runs/fleet.md#the-collapse-came-from-the-marks), where eight machines were stopped in turn for 0.4 s each, and a section took 2.1 s.
 
-**How it shows.** The same stalls on nine saturated machines of the simulator raise the slowest section from 1.1 s to 4.0 s. With half the threads, which just keep the machines busy, they raise it from 0.6 s to 1.7 s.
+**How it shows.** The same stalls on nine saturated machines of the simulator raise the slowest section from 1.1 s to 3.2 s.
 
-**Cause.** Not traced. A saturated machine has no slack with which to work off what gathered while it stood still. On FLEET, a stall also seemed to close the programs' windows, which open slowly.
+**Cause.** There were two. A stall and the long round after it made a silence of just over 500 ms, so the machine's homes had an election, and another as they were handed straight back. Sections took up to 4.8 s.
+A saturated node now always gets 750 ms, and that run has no election.
 
-**Why it is open.** No fix was tried.
+The other is probably the programs' windows. A stall at any one home passes for a queue of 400 ms, which closes each window to four tries, and the other sections wait behind those. With twice the failover time, which halves
+the windows' reaction, the slowest section took 1.96 s. That changes other waits too, so it is no proof.
+
+**Why it is open.** A window that heeds only a queue that has stood for a while was not tried.
 
 **Test.** `saturated::saturated_machines_that_stall_keep_the_bound` is expected to fail.

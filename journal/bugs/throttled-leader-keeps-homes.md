@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: A leader that runs for a part of every 100 ms, as under a CPU quota, can keep its homes, and `status` says `HEALTHY`. Commits slow down in proportion.
+summary: A leader that runs for a part of every 100 ms, as under a CPU quota, could keep its homes while `status` said `HEALTHY`. The fix holds in the simulator, and has not run on real processes.
 workaround: Give nodes whole cores, or stop that node.
 tests: [`throttled-leader-keeps-homes`](../../testing/cases/cases/throttled-leader-keeps-homes.py)
 ---
@@ -14,6 +14,8 @@ With a period of 80 or 170 ms it hands over in under 2 s. Linux's CPU quotas hav
 
 **Cause,** by reading. A node finds itself late by its own probes, which leave every 100 ms. One that falls due in a stall leaves as the node wakes, and is answered within that slice. Its peers see trips of up to 90 ms, and accuse it only above 100.
 
-**Why it is open.** No fix was tried. One could count a probe's trip from when it was due. That changes what every busy node measures, so it needs the tests of overload run and read anew.
+**Fix.** With [one verdict](../decisions/one-verdict.md), its peers judge it, their trips count in proportion from 10 ms, and a gap between heartbeats counts as a trip, so no phase hides it.
 
-**Test.** The case `throttled-leader-keeps-homes`. It is expected to fail.
+**Why it is open.** The case has not been run since.
+
+**Tests.** `stolen::a_leader_that_runs_a_tenth_of_the_time_hands_over` tries ten phases, and passes. The case `throttled-leader-keeps-homes` may still fail.

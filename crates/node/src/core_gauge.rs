@@ -1,11 +1,13 @@
-//! Measuring how busy the node's loop is.
+//! Measuring how busy the node's loop is, and how much time its machine loses to a host.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use holdfast_wire::Now;
 use holdfast_wire::links::CoreUse;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 thread_local! {
     /// None if the kernel keeps no such counts.
@@ -19,6 +21,36 @@ fn thread_times() -> Option<[Duration; 2]> {
     let mut words = str::from_utf8(&line[..len]).ok()?.split(' ');
     let mut next = || words.next()?.parse().ok().map(Duration::from_nanos);
     Some([next()?, next()?])
+}
+
+/// The ticks that all cores have spent so far, and how many of them a hypervisor took.
+fn machine_ticks() -> Option<[u64; 2]> {
+    let mut line = String::new();
+    BufReader::new(File::open("/proc/stat").ok()?).read_line(&mut line).ok()?;
+    let ticks =
+        Vec::<u64>::from_iter(line.split_whitespace().skip(1).take(8).map_while(|it| it.parse().ok()));
+    Some([ticks.iter().sum(), *ticks.get(7)?])
+}
+
+#[derive(Default)]
+pub(crate) struct TheftGauge {
+    due_at: Now,
+    ticks: Option<[u64; 2]>,
+}
+
+impl TheftGauge {
+    /// Once a second, the percentage that was stolen since the last.
+    pub fn sample(&mut self, now: Now) -> Option<u8> {
+        if now < self.due_at {
+            return None;
+        }
+        self.due_at = now + CHORE_INTERVAL;
+        let [all, stolen] = machine_ticks()?;
+        let [all_before, stolen_before] = self.ticks.replace([all, stolen])?;
+        let percent =
+            (stolen.saturating_sub(stolen_before) * 100).checked_div(all.saturating_sub(all_before))?;
+        Some(percent.min(100) as u8)
+    }
 }
 
 /// For the loop's own thread to use.

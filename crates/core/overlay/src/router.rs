@@ -108,6 +108,7 @@ fn goes_by_envelope(message: &Message) -> bool {
             | Message::Nodes(_)
             | Message::Probe(_)
             | Message::ExpectSilence(_)
+            | Message::Stolen(_)
             | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. }, _)
     )
 }

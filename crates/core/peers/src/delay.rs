@@ -2,13 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_wire::timers::Timers;
-
 const SAMPLES: usize = 12;
 /// So many of them are the latest.
 const LATEST_SAMPLES: usize = 5;
-/// Sound machines differ by a factor of two or three.
-const TIMES_USUAL: u32 = 4;
 /// Near its limit, a machine that is a tenth slower than another has queues that are many times as long.
 const TIMES_QUEUEING: u32 = 8;
 
@@ -43,25 +39,10 @@ impl Delay {
         self.generous().max((self.typical() - self.quarter(0)) * TIMES_QUEUEING)
     }
 
-    /// Whether the last `count` trips have all been far longer than is `usual` for others, and long enough to be asked again.
-    pub fn is_grave(&self, count: usize, usual: Duration, timers: &Timers) -> bool {
-        self.has_exceeded(count, timers.retry.max(usual * TIMES_USUAL))
-    }
-
     /// Whether the last `count` trips have all been longer than `limit`.
     pub fn has_exceeded(&self, count: usize, limit: Duration) -> bool {
         self.0.into_iter().take(count).all(|trip| trip > limit)
     }
-
-    /// Whether three quarters of the trips have been far longer than is `usual` for others, and half long enough to matter.
-    pub fn stands_out(&self, usual: Duration, timers: &Timers) -> bool {
-        self.quarter(1) > usual * TIMES_USUAL && matters(self.typical(), timers)
-    }
-}
-
-/// Whether a round trip is long enough to be felt in a section.
-pub fn matters(round_trip: Duration, timers: &Timers) -> bool {
-    round_trip > timers.failover / 20
 }
 
 /// What at least half of the values do not exceed.

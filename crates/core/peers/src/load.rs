@@ -44,3 +44,9 @@ pub fn is_only_busier(node: CoreUse, other: CoreUse, trip: Duration) -> bool {
     let is_explained = is_saturated(node) && trip.as_millis() <= u128::from(node.round_ms) * ROUNDS_PER_TRIP;
     is_explained && other.wanted >= OCCUPIED_PERCENT && node.got >= other.got / TIMES_STARVED
 }
+
+/// Whether its host leaves a machine under two thirds of the time that its neighbours have, or three quarters if it `was` so lately.
+pub fn is_robbed(stolen_percent: u8, usual_percent: u8, was: bool) -> bool {
+    let left = |percent: u8| u32::from(100u8.saturating_sub(percent));
+    left(stolen_percent) * 12 < left(usual_percent) * if was { 9 } else { 8 }
+}

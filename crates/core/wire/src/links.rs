@@ -35,9 +35,9 @@ pub struct Probe {
     pub is_answer: bool,
     /// What the sender's last probe took, if it has been answered. The receiver may go by that, and send none of its own.
     pub round_trip: Option<Duration>,
-    /// The usual round trip on the sender's other links, if it has any.
+    /// The usual round trip on the sender's other links, if it has any and measures this one.
     pub usual: Option<Duration>,
-    /// This link has just been gravely slower than those.
+    /// The sender finds this link far slower than those.
     pub lags: bool,
     /// How busy the sender has lately been.
     pub core_use: CoreUse,

@@ -75,7 +75,7 @@ fn rank_of(message: &Message) -> Rank {
         ForceRoot(..) | GiveUp(_) | Keys(_) | AskSearch(..) => Rank::Operator,
         FromHome(..) | FromRoot(_) | Leads(..) | NotLeader(..) | Status(_) | PieceReceipt(_) => Rank::Node,
         Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) | Search(..) => Rank::Node,
-        ColdPages(_) => Rank::Node,
+        ColdPages(_) | Stolen(_) => Rank::Node,
     }
 }
 

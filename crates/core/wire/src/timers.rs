@@ -72,6 +72,12 @@ impl Timers {
         self.quiet_beat - BEAT_INTERVAL
     }
 
+    /// 10 ms. A longer round trip is felt in a section.
+    #[inline]
+    pub fn harmless(&self) -> Duration {
+        self.failover / 20
+    }
+
     /// 60 ms. A peer that has been silent for longer is late, if only by a little.
     #[inline]
     pub fn late_heartbeat(&self) -> Duration {

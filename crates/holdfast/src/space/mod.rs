@@ -477,6 +477,9 @@ impl Attachment {
                 "`holdfast run` has closed this cluster to writers, to save the space".into(),
             );
         }
+        // No home serves without the root, so one that was waited for may well be sound.
+        let has_lost_root = self.lanes().all(|lane| lane.has_lost_root.load(Relaxed));
+        let group = if has_lost_root { GroupId::Root } else { group };
         let mut why = format!(
             "{group} did not answer within the timeout; `holdfast status` shows which nodes are down or full"
         );

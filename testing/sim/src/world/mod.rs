@@ -54,8 +54,8 @@ use self::clock::Clock;
 use self::compute::Compute;
 pub use self::compute::Job;
 pub use self::copies::Snapshot;
-pub use self::cores::Costs;
 use self::cores::{Cores, Work};
+pub use self::cores::{Costs, Theft};
 use self::drive::Chore;
 pub use self::drive::Drive;
 pub use self::faults::Death;
@@ -397,6 +397,10 @@ impl World {
         if !up || process.pauses > 0 {
             return;
         }
+        if let Some(free_at) = self.cores.wait_for_turn(peer, now) {
+            return self.wake(peer, free_at);
+        }
+        let process = self.process(peer);
         let (clock, inbox) = (process.clock, std::mem::take(&mut process.inbox));
         let busy = !inbox.is_empty();
         let taken = Work::of(inbox.iter().filter_map(Input::packet));
@@ -441,6 +445,9 @@ impl World {
             .for_each(|it| node.note_packet_interval(std::time::Duration::from_micros(it)));
         if let Some(sample) = self.cores.sample(Peer::Node(id), self.now) {
             node.note_core_use(sample);
+        }
+        if let Some(percent) = self.cores.sample_theft(Peer::Node(id), self.now) {
+            node.note_stolen(percent);
         }
         let mut later_history = None;
         for input in inbox {

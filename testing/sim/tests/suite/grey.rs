@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use holdfast_checker::{Event, Shape};
 use holdfast_client::Mode;
-use holdfast_known::known_issue;
 use holdfast_sim::load::Load;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
@@ -154,9 +153,7 @@ fn a_slight_loss_that_all_suffer_causes_no_election() {
 #[test]
 fn nor_does_one_that_is_near_the_threshold() {
     let lossy: u64 = (3..6).map(|percent| elections_under(Setup::new(5, 2, 3), true, |_| percent)).sum();
-    known_issue("slight-loss-moves-homes", "needless elections", || {
-        assert!(lossy == 0, "{lossy} needless elections in three minutes");
-    });
+    assert!(lossy == 0, "{lossy} needless elections in three minutes");
 }
 
 #[test]

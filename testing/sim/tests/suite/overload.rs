@@ -96,9 +96,7 @@ fn leaders_keep_their_homes_when_all_round_trips_leap() {
         elections(&world) - before
     };
     assert_eq!([150, 250].map(elections_at), [0, 0]);
-    known_issue("round-trips-leap", "were replaced", || {
-        assert_eq!([300, 400].map(elections_at), [0, 0], "they were replaced")
-    });
+    assert_eq!([300, 400].map(elections_at), [0, 0], "they were replaced");
 }
 
 /// Node 0 is late, and has just lost its home to node 1.

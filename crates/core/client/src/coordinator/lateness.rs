@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use holdfast_peers::Delay;
+use holdfast_peers::{Delay, Evidence, Standard};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
@@ -22,8 +22,9 @@ pub struct Lateness {
     /// The quickest since the last beat.
     round_trip: Option<Duration>,
     sampled_at: Option<Now>,
-    /// It has limped for a second or more, and still does.
-    has_lasted: bool,
+    evidence: Evidence,
+    /// The last trip was slow enough to count towards a verdict.
+    pub is_suspect: bool,
     /// Of all programs, by the root's last word.
     pub usual: Option<Duration>,
 }
@@ -35,7 +36,8 @@ impl Lateness {
             delay: Delay::default(),
             round_trip: None,
             sampled_at: None,
-            has_lasted: false,
+            evidence: Evidence::default(),
+            is_suspect: false,
             usual: None,
         }
     }
@@ -59,6 +61,13 @@ impl Lateness {
         if let Some(round_trip) = of_stamps.max(held_up) {
             self.delay.note(round_trip);
             self.sampled_at = Some(now);
+            if let Some(usual) = self.usual {
+                // Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
+                let Timers { retry, .. } = self.timers;
+                let standard = Standard { usual, harmless: retry, grave: retry, trips: GRAVE_TRIPS };
+                self.is_suspect = standard.is_missed_by(round_trip);
+                self.evidence.weigh(round_trip, standard);
+            }
         }
         self.sampled_at.filter(|&at| now < at + self.timers.outage).map(|_| self.delay.yardstick())
     }
@@ -67,26 +76,11 @@ impl Lateness {
         self.sampled_at.is_none_or(|at| now >= at + self.timers.stall)
     }
 
-    /// Whether the last trip was slow enough to count towards a verdict.
-    pub fn is_suspect(&self) -> bool {
-        self.usual.is_some_and(|usual| self.delay.is_grave(1, usual, &self.timers))
-    }
-
-    /// Its own sections pay dearly for a verdict, so that takes a far longer delay than a node's does.
-    ///
     /// If it limps, how long it must wait between two sections that claim.
-    pub fn claim_interval(&mut self) -> Option<Duration> {
-        let usual = self.usual?;
-        let has_lasted =
-            self.delay.stands_out(usual, &self.timers) && self.delay.typical() > self.timers.retry;
-        // On a narrow link some stamps are quick, so it takes several in a row to show that it is well. They must be well
-        // below the limit, or a program that is near it would keep coming back to hold up the others.
-        self.has_lasted =
-            has_lasted || (self.has_lasted && self.delay.generous() > self.timers.heartbeat.max(usual * 2));
-        let limps = self.has_lasted || self.delay.is_grave(GRAVE_TRIPS, usual, &self.timers);
+    pub fn claim_interval(&self) -> Option<Duration> {
         // Claims that take several stalls to use would freeze the others.
         let is_hopeless = self.delay.generous() > self.timers.stall;
         let interval = (self.delay.generous() * ROUND_TRIPS_BETWEEN_CLAIMS).min(self.timers.give_up);
-        limps.then_some(if is_hopeless { Duration::MAX } else { interval })
+        self.evidence.convicts().then_some(if is_hopeless { Duration::MAX } else { interval })
     }
 }

@@ -162,12 +162,15 @@ fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
 #[test]
 fn work_excuses_a_saturated_node_among_busy_ones_and_a_burst_but_no_fault() {
     let is_excused = |(wanted, got, round_ms), other, trips, trip_ms| {
-        let mut link = Estimate::default();
-        (0..trips).for_each(|_| link.delay.note(MS * trip_ms));
-        let answer = Probe { is_answer: true, ..estimates().probe(0, &link, Now::ZERO) };
-        link.handle_probe(answer, &Timing::default().timers(), Now::ZERO, MS * trip_ms);
-        let other = CoreUse { wanted: other, got: other, round_ms: 1 };
-        link.is_only_busy(CoreUse { wanted, got, round_ms }, other, &Timing::default().timers())
+        let (mut link, timers, trip) = (Estimate::default(), Timing::default().timers(), MS * trip_ms);
+        let core_use = CoreUse { wanted, got, round_ms };
+        let answer = Probe { is_answer: true, core_use, ..estimates().probe(0, &link, Now::ZERO) };
+        link.handle_probe(answer, &timers, Now::ZERO, trip);
+        for _ in 0..trips {
+            link.delay.note(trip);
+            link.judge(trip, MS, MS, CoreUse { wanted: other, got: other, round_ms: 1 }, &timers);
+        }
+        link.verdict == Verdict::Well
     };
     let (saturated, working, idle, starved) = ((95, 90, 100), (60, 45, 1), (10, 10, 0), (100, 6, 200));
     let saturated_and_late = (90, 20, 2);

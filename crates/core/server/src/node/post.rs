@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use holdfast_overlay::{Lag, Relay, Router};
+use holdfast_peers::Verdict;
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{
     Address, Body, Contents, Label, Message, MessageBatch, Offer, Pulse, Report, RootRequest,
@@ -61,7 +62,7 @@ impl Node {
         let now = self.cx.clock.now;
         // A node's word that it limps waits in the very queue that makes it limp, and its older offers still come.
         let lags = matches!(sender, Peer::Node(node)
-            if self.cx.estimates.lags_without_excuse(node) || self.cx.health.suspects.verdict_on(node).is_some());
+            if self.cx.estimates.verdict(node) == Verdict::Down || self.cx.health.suspects.verdict_on(node).is_some());
         let corrected = lags.then(|| MessageBatch {
             offer: Offer { relay: false, shunned: true, ..message_batch.offer },
             ..message_batch.clone()

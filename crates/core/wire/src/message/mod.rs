@@ -105,6 +105,8 @@ pub enum Message {
     Search(GroupId, Option<crate::status::Search>),
     /// From level 3. Just before `Status`, from a node that has [cold pages](crate::status::NodeStatus::cold_pages).
     ColdPages(u64),
+    /// From level 3. Between two nodes, once a second: the host has lately taken this percentage of the sender's machine's time.
+    Stolen(u8),
 }
 
 impl Message {

@@ -49,13 +49,13 @@ impl<M: StateMachine> Replica<M> {
         let is_learner = self.core.members().learners.contains(&cx.me());
         if is_learner && self.core.is_leader() && self.core.raft.has_applied_in_this_term() {
             membership::leave_it_to_the_voters(&mut self.core.raft);
-            self.election.wait_for_election(cx);
+            self.election.wait_for_election(&self.core, cx);
         }
         if self.leading.is_some_and(|led| !self.core.is_leader() || led != term) {
             tracing::info!(group = %self.core.group, term, "no longer leading");
             self.leading = None;
             self.machine.follow();
-            self.election.wait_for_election(cx);
+            self.election.wait_for_election(&self.core, cx);
         }
         if !self.core.is_leader() {
             self.sender.close_all(&mut self.machine);
