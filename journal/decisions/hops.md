@@ -23,12 +23,22 @@ A read waits for its gateway's row, for the corner's column, and on the way back
 | before | 35.4 | 66.8 | 14.3 | 21.1 | 7,230 |
 | always on the timetable, alone | 38.1 | 72.7 | 15.4 | 22.3 | 5,320 |
 | that, and steps a hop and a half apart | 35.1 | 66.9 | 14.0 | 20.6 | 5,360 |
-| **those, and the corner that leaves first** | 33.6 | 65.3 | 13.0 | 20.3 | 5,360 |
+| those, and the corner that leaves first | 33.6 | 65.3 | 13.0 | 20.3 | 5,360 |
 | those, with steps two hops apart | 33.7 | 64.4 | 13.1 | 20.4 | 5,350 |
-| those, with a period of 3 ms instead of about 4 | 32.4 | 61.6 | 12.6 | 19.5 | 6,010 |
+| **those, with a period of 3 ms instead of 3.4** | 32.4 | 61.6 | 12.6 | 19.5 | 6,010 |
 
-So the median falls by 5% and the packets by 26%, which is far from the fifth off each hop that we wanted. On 64 real machines of one core, [other steps made no clear difference](../runs/fleet.md#where-the-time-goes), and 50 and 100% were among the worse.
-The shorter period is the next thing to time on real machines. We left it, since the one real trial under overload preferred a longer one.
+So the median falls by 8% and the packets by 17%, which is far from the fifth off each hop that we wanted. On 64 real machines of one core, [other steps made no clear difference](../runs/fleet.md#where-the-time-goes), and 50 and 100% were among the worse.
+
+**We first left the period alone,** since the one real trial under overload preferred a longer one. But those runs were too short: the period was still that of the idle cluster, and rises to 4.3 ms after a second or two.
+Under lighter loads, warmed up for 1.3 s, keeping to that was slower than wavering had been. So a round trip now counts only by half, once the links send no more than a quiet gateway may. That is 3 ms here, and no change on machines of one core.
+
+| median in ms; packets a second | 9,000 sections a second | 20,000 |
+|---|---|---|
+| before | 29.3; 8,620 | 34.5; 7,730 |
+| the three changes | 34.1; 4,930 | 36.3; 4,500 |
+| **those, and a period of 3 ms** | 31.3; 6,040 | 32.3; 6,000 |
+
+Just above the load at which a gateway turns busy, the median is still 7% worse.
 
 ## What lost
 Each row is one change to "before".

@@ -1,6 +1,6 @@
 # First reads beside the stamp
 
-[The protocol](../../crates/core/protocol.md#pins) has the rules. **All figures here are simulated.**
+[The protocol](../../crates/core/protocol.md#pins) has the rules.
 
 ## The problem
 On FLEET a writing try waited [13 ms for its stamp and then 21 for its reads](../runs/fleet.md#where-the-time-goes), of 70 in all. The reads need the stamp only to raise their homes' clocks.
@@ -24,6 +24,7 @@ On FLEET a writing try waited [13 ms for its stamp and then 21 for its reads](..
 - **Only while few commits lose.** A prepare that waits for a pin holds up its program's later ones at that home. The bound of one in 16 is a guess.
 
 ## The gain
+### Simulated
 64 simulated machines, 128 homes and 60,000 sections a second, by [the method for hops](hops.md#method). One run each.
 
 | | median, ms | p99 | stamp and reads | retried | confirmed once more | packets a second, median machine |
@@ -32,6 +33,18 @@ On FLEET a writing try waited [13 ms for its stamp and then 21 for its reads](..
 | pins | 35.5 | 68.2 | 14.3 | 1.47% | 1.26% | 7,260 |
 
 More tries confirm, since an early read's span ends sooner, and so more often fails to meet that of a line which has just been written.
+
+### On real processes
+Nine namespaces in three cells, 2 to 4 ms apart, on four crowded cores, with 12 threads that pause for 50 ms. Release builds in turn, all verified. This load is too light for the timetable.
+
+    bench/distant --nodes 9 --homes 18 --parts 3 --threads 12 --think-ms 50 --data 16MiB --init-flags='--cells 3'
+
+| two runs of 4 s, and one of 25 | median, ms | p99 | the commit's median | tries a section |
+|---|---|---|---|---|
+| `3d4daf35` | 44.8, 45.6, 49.2 | 92, 93, 89 | 23.3, 23.8, 25.7 | 1.026, 1.027, 1.023 |
+| pins | 37.1, 38.4, 42.2 | 91, 93, 95 | 24.4, 25.5, 27.6 | 1.031, 1.043, 1.022 |
+
+The p99 there is of the sections that retried, and did not improve. A debug build had first shown commits 20 ms slower, but also without cells, and so without pins.
 
 ## The model
 [It](../../testing/model/src/pins.rs) has one line, two copies of a program, a blind writer and a crowd, under a failover, a slot's move, a leader that is deaf to the root, or nodes that go back. It fails without any one of ten rules.

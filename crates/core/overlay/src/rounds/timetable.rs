@@ -101,10 +101,13 @@ impl Timetable {
     }
 
     /// The period that would suit this gateway: long enough to afford a packet on each link, and for the steps' hops to be made. A
-    /// network that is swamped thereby gets fewer and fuller packets.
+    /// network that is swamped thereby gets fewer and fuller packets. Once it sends no more than a quiet gateway may, a round trip
+    /// counts only by half.
     pub(crate) fn wish(&self, links: usize, round_trip: Duration, timers: &Timers) -> Option<Duration> {
         let for_packets = self.packet_interval? * (links as u32 + REPLICATION_PACKETS);
-        Some((for_packets + round_trip).min(for_packets * MOST_STRETCH).min(timers.tick))
+        let period =
+            (for_packets * QUIET_SHARE).clamp(for_packets + round_trip / 2, for_packets + round_trip);
+        Some(period.min(for_packets * MOST_STRETCH).min(timers.tick))
     }
 
     pub(crate) fn clock_us(&self, now: Now) -> u64 {
@@ -179,6 +182,15 @@ mod tests {
             assert_eq!(next(&young, now) + age, next(&old, now + age));
             assert_eq!(next(&old, now + age).as_micros() % 4000, u128::from(step) * 1000);
         }
+    }
+
+    #[test]
+    fn a_slow_network_lengthens_the_period_by_less_once_the_packets_are_few() {
+        let timers = Timers::new(Duration::from_millis(200));
+        let wish = |round_trip_us| {
+            timetable().wish(16, Duration::from_micros(round_trip_us), &timers).unwrap().as_micros()
+        };
+        assert_eq!([1000, 3000, 6000, 20_000].map(wish), [3000, 4000, 5000, 8000]);
     }
 
     #[test]
