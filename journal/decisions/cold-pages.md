@@ -25,3 +25,28 @@
   So the node restarted, found nothing, and restarted again: 16 of 100 seeds of `--paging --rot`. Both now read through the same code.
 
 **Checks.** The model holds the real store against a warm one, since an abstract one would have left out what is hard here: out-of-order adds, frees that only count as done, and old versions. It catches each of its four planted bugs.
+
+**Measured.** `bench/tiers --data-mib 1536 --memory-budget 64MiB --log-limit 1GiB`: three nodes and 256 threads on four cores of a machine with a load of 80 to 100, one shared virtual disk, no link-time optimisation, runs of 12 or 15 s.
+The first four rows ran in this order, on one build. The last two are single runs of a later one. Every run verified.
+
+| limits, per byte | resident, per byte | cold, of 4,608 MiB | sections/s | p99, ms | slowest with a node killed, ms | back after, s |
+|---|---|---|---|---|---|---|
+| default | 3.61 | 0 | 5,890 | 83 | | |
+| 1.35 | 1.62 | 3,538 | 3,500 | 150 | | |
+| 1.35 | 1.66 | 3,605 | 4,440 | 129 | | |
+| default | 3.62 | 0 | 6,110 | 91 | | |
+| 1.65 | 1.91 | 3,132 | 4,990 | 123 | 307 | 9.0 |
+| 1.0 | 1.26 | 3,946 | 3,240 | 165 | 435 | 7.6 |
+
+The aim was 1.6 bytes at 80% of the rate, and no run had both. With the leaders nearly all warm, the rate was 83%. A node was 130 to 160 MiB over its limit in each run with one, which is 0.27 a byte here.
+If that is a constant, as it was at 1 GiB, then it and the budget would shrink to 0.05 a byte at 12 GiB, and the row of 1.65 would take 1.57. That size was not run, and the excess was not traced.
+The short log makes the warm runs write more checkpoints than by default, which flatters the ratio. Where all fits, old and new were not timed against each other.
+
+The disk measured between 15,800 and 21,600 reads a second, since the threads that read were short of cores too. So one of two loads at the limit of 1.0 was refused. A limit of 0.8 is refused by the capacity.
+
+**Not done.**
+
+- Sparse pages are not held as patches over zeroes. A new page is warm until a fold has it.
+- A leader that returns is not warmed before it gets its home back.
+- [cut-checkpoint-unused](../bugs/cut-checkpoint-unused.md) stays open, since the checkpoint's format did not have to change. A page's later patches may lie in the part that was cut off, so a format alone would not do either.
+  A way that needs none: a damaged peer's aid has the checksum of the very piece that it has lost, and any piece with that checksum would mend its file.
