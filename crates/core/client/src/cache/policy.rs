@@ -32,6 +32,8 @@ const MAX_CREDIT: i64 = 4096;
 const TRIES_AVERAGED: u64 = 8;
 /// With misses in so many of its pages, a run is wanted whole.
 const PAGES_BEFORE_WHOLE_RUN: u32 = 3;
+/// Those of 64 GiB. A cache's bound may be far more than the machine has.
+const MAX_RUNS_COUNTED: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Policy {
@@ -110,11 +112,12 @@ impl Policy {
     /// The tables take under a hundredth of a large cache.
     pub fn new(border: Border, capacity_bytes: usize) -> Policy {
         let len = (capacity_bytes >> 10).clamp(1 << 10, 1 << 18).next_power_of_two();
+        let runs = (capacity_bytes / RUN_BYTES as usize).min(MAX_RUNS_COUNTED);
         Policy {
             border,
             heat: (0..len).map(|_| AtomicU16::new(0)).collect(),
             pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
-            missed_runs: (0..=capacity_bytes / RUN_BYTES as usize).map(|_| AtomicU32::new(0)).collect(),
+            missed_runs: (0..=runs).map(|_| AtomicU32::new(0)).collect(),
             subscribing: Account::new(),
             saved_trips: AtomicU64::new(0),
             fetching_ahead: [Account::new(), Account::new()],
@@ -291,6 +294,13 @@ mod tests {
         assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
         policy.earn(100);
         assert_eq!(subscribed(700), 700);
+    }
+
+    #[test]
+    fn a_cache_whose_bound_exceeds_any_memory_has_tables_that_fit() {
+        let policy = Policy::new(Border::Low, usize::MAX);
+        let run = 1 << 20;
+        assert_eq!([run, run + 1, run + 2].map(|page| policy.note_miss(page)), [false, false, true]);
     }
 
     #[test]
