@@ -312,7 +312,7 @@ impl Connection {
         let mut frame = Vec::new();
         frames::encode(value, &mut frame).expect("a greeting is short");
         let Tls::Secure(records) = &mut self.tls else { unreachable!("the greeting follows the handshake") };
-        records.seal(&frame, &mut self.unsent);
+        records.seal(&mut frame, &mut self.unsent);
     }
 
     /// Returns whether the socket will take more.
@@ -324,8 +324,8 @@ impl Connection {
         self.writable
     }
 
-    /// Seals `plain` in `scratch` and writes it. Only after [`Connection::write_unsent`] returned true.
-    pub fn write_plain(&mut self, plain: &[u8], scratch: &mut Vec<u8>, counters: &mut Counters) {
+    /// Seals `plain` in `scratch`, which garbles it, and writes that. Only after [`Connection::write_unsent`] returned true.
+    pub fn write_plain(&mut self, plain: &mut [u8], scratch: &mut Vec<u8>, counters: &mut Counters) {
         let Tls::Secure(records) = &mut self.tls else { unreachable!("a link is secure") };
         scratch.clear();
         records.seal(plain, scratch);

@@ -83,12 +83,12 @@ impl Outbox {
     }
 
     /// Passes the next write's worth of bytes to `consume`, and forgets them.
-    pub fn take(&mut self, pool: &mut Pool, consume: impl FnOnce(&[u8])) {
-        let Some(batch) = self.batches.front() else { return };
-        let rest = &batch[self.taken_bytes..];
+    pub fn take(&mut self, pool: &mut Pool, consume: impl FnOnce(&mut [u8])) {
+        let Some(batch) = self.batches.front_mut() else { return };
+        let rest = &mut batch[self.taken_bytes..];
         // A batch ends with the message that fills it; that overhang is not worth a write of its own.
         let len = if rest.len() < 2 * BATCH_BYTES { rest.len() } else { BATCH_BYTES };
-        consume(&rest[..len]);
+        consume(&mut rest[..len]);
         self.taken_bytes += len;
         self.waiting_bytes -= len;
         pool.waiting_bytes -= len;

@@ -78,9 +78,11 @@ impl NonceMaker {
     /// A tag with a fixed nonce is a good hash only while nobody sees it. So what is shown is the block cipher's image of
     /// the hash, which is what the tag of an empty text is.
     ///
-    /// ring encrypts a text four times as fast as it only hashes one. So `record` is encrypted, and the caller must overwrite it.
-    fn nonce_for(&self, record: &mut [u8]) -> [u8; NONCE_LEN] {
-        let hash = seal_with(&self.0, [0; NONCE_LEN], &[], record);
+    /// ring encrypts a text four times as fast as it only hashes one. So `text` is encrypted, and must never be sent.
+    fn nonce_for(&self, last_tag: [u8; TAG_BYTES], kind: u8, text: &mut [u8]) -> [u8; NONCE_LEN] {
+        let mut beside = [kind; NONCE_LEN + 1];
+        beside[..NONCE_LEN].copy_from_slice(&shorten(last_tag));
+        let hash = seal_with(&self.0, [0; NONCE_LEN], &beside, text);
         shorten(seal_with(&self.0, shorten(hash), &[], &mut []))
     }
 }
@@ -144,31 +146,26 @@ impl Records {
         out.extend([&header[..], &text, &tag].concat());
     }
 
-    fn seal_one(&mut self, kind: u8, plain: &[u8], out: &mut Vec<u8>) {
+    fn seal_one(&mut self, kind: u8, plain: &mut [u8], out: &mut Vec<u8>) {
         let header = header_for(NONCE_LEN + plain.len() + 1 + TAG_BYTES);
         out.extend_from_slice(&header);
         let start = out.len();
-        let fill = |out: &mut Vec<u8>, nonce: [u8; NONCE_LEN]| {
-            out.truncate(start);
-            out.extend_from_slice(&nonce);
-            plain.chunks(COPY_BYTES).for_each(|part| out.extend_from_slice(part));
-            out.push(kind);
-        };
-        // The last tag stands in the nonce's place at first, so that one pass hashes it with the text.
-        fill(out, shorten(self.tag_sent));
-        let nonce = self.nonces.nonce_for(&mut out[start..]);
-        fill(out, nonce);
+        out.extend_from_slice(&[0; NONCE_LEN]);
+        plain.chunks(COPY_BYTES).for_each(|part| out.extend_from_slice(part));
+        out.push(kind);
+        let nonce = self.nonces.nonce_for(self.tag_sent, kind, plain);
+        out[start..start + NONCE_LEN].copy_from_slice(&nonce);
         let text = &mut out[start + NONCE_LEN..];
         self.tag_sent = seal_with(&self.sending.aead, nonce, &context(header, self.tag_sent), text);
         self.sending.sequence += 1;
         out.extend_from_slice(&self.tag_sent);
     }
 
-    /// Appends `plain` to `out` as records.
-    pub fn seal(&mut self, plain: &[u8], out: &mut Vec<u8>) {
-        for part in plain.chunks(MAX_PLAIN_BYTES) {
+    /// Appends `plain` to `out` as records, and leaves it garbled.
+    pub fn seal(&mut self, plain: &mut [u8], out: &mut Vec<u8>) {
+        for part in plain.chunks_mut(MAX_PLAIN_BYTES) {
             if self.sending.sequence >= RECORDS_PER_KEY {
-                self.seal_one(HANDSHAKE, KEY_UPDATE, out);
+                self.seal_one(HANDSHAKE, &mut KEY_UPDATE.to_vec(), out);
                 let next = match &mut self.schedule {
                     KeySchedule::Dialler(schedule) => schedule.update_tx_secret(),
                     KeySchedule::Listener(schedule) => schedule.update_tx_secret(),
@@ -236,7 +233,7 @@ impl Records {
         let before = (self.sending.sequence, self.tag_sent);
         let seal = |text: &&[u8]| {
             let mut record = Vec::new();
-            self.seal_one(APPLICATION_DATA, text, &mut record);
+            self.seal_one(APPLICATION_DATA, &mut text.to_vec(), &mut record);
             record
         };
         let records = texts.iter().map(seal).collect();
