@@ -28,7 +28,12 @@ const RETRY: Duration = Duration::from_millis(2);
 /// A disk that hangs must not keep the node from stopping.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
-type Batch = (u64, Vec<Record>);
+struct Batch {
+    number: u64,
+    records: Vec<Record>,
+    /// How long after its flush has begun the next may begin.
+    flush_period: Duration,
+}
 
 pub(crate) struct DiskThreads {
     log: Sender<Batch>,
@@ -102,13 +107,13 @@ impl DiskThreads {
     }
 
     /// A thread that is gone has left its error for [`DiskThreads::next_event`], so sends need no check.
-    pub fn submit(&mut self, op: DiskOp) {
+    pub fn submit(&mut self, op: DiskOp, flush_period: Duration) {
         match op {
             DiskOp::Append { batch, records } => {
                 let bytes = records.iter().map(memory_bytes).sum();
                 self.unflushed.push_back((batch, bytes));
                 self.unflushed_bytes += bytes;
-                let _ = self.log.send((batch, records));
+                let _ = self.log.send(Batch { number: batch, records, flush_period });
             }
             DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
                 drop(self.reader.send(op))
@@ -160,13 +165,17 @@ fn run_log(
 ) -> Result<()> {
     loop {
         let timeout = if log.is_idle() { QUIET } else { RETRY };
-        match batches.recv_timeout(timeout) {
-            Ok((batch, records)) => log.append(batch, records),
-            Err(RecvTimeoutError::Timeout) => {}
+        let mut first = match batches.recv_timeout(timeout) {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
-        }
+            received => received.ok(),
+        };
         loop {
-            batches.try_iter().for_each(|(batch, records)| log.append(batch, records));
+            let mut period = Duration::ZERO;
+            for Batch { number, records, flush_period } in first.take().into_iter().chain(batches.try_iter())
+            {
+                log.append(number, records);
+                period = flush_period;
+            }
             let began = Instant::now();
             let flushed = log.flush()?.map(|event| answers.send(Ok(event))).is_some();
             if log.needs_keeper() {
@@ -177,7 +186,7 @@ fn run_log(
                 break;
             }
             metrics.note_flush(began.elapsed());
-            std::thread::sleep(log.period().saturating_sub(began.elapsed()));
+            std::thread::sleep(period.max(log.period()).saturating_sub(began.elapsed()));
         }
     }
 }

@@ -6,6 +6,7 @@
 //! |---|---|---|---|
 //! | a leader's [next entry](NextEntry) | if it is busy, for the entry before it or the beat | for the beat | for its step |
 //! | [the flush](Rounds::cuts_batch) of an idle log | a sixth of a flush | a quarter of the beat | a sixth of a flush |
+//! | the next flush, if the loop is saturated | [a millisecond](Rounds::flush_period) after the last began, on one machine | likewise | not at all |
 //! | the next round | until its packets are [affordable](Pace) | also [an eighth of the beat](Rounds::shortest) | not at all |
 //! | a gateway's links | not at all | | for [their steps](Timetable) |
 
@@ -35,6 +36,8 @@ const WAITS_IN_VAIN: u8 = 4;
 const ROUNDS_PER_LONG_BEAT: u32 = 8;
 /// The loop is short of a core if it wants one for so many times as long as it has one.
 const SHORTAGE: f32 = 1.4;
+/// A loop that works for more of its time sets the rate. Below that, a wait for a flush costs more than the work that it saves.
+const SATURATED_PERCENT: f32 = 75.0;
 /// The most that a beat takes of the time for which a try is open. The wait for the beat is part of that time, and must not feed itself.
 const SHARE_OF_OPEN_TIME: f32 = 0.8;
 /// A shorter long beat saves no flush.
@@ -110,6 +113,7 @@ pub struct Rounds {
     core_got: f32,
     open_tries: f32,
     commits_per_s: f32,
+    is_saturated: bool,
 
     // The log.
     /// The wait that began when the first records found it idle.
@@ -130,6 +134,7 @@ impl Rounds {
 
     /// For a node that can have no long beat: keeps to these departures of the timetable, or else to the usual beat.
     pub fn follow_timetable(&mut self, entries: Option<Departures>) {
+        self.is_saturated = false;
         self.beat = entries.map_or(Beat::Usual, Beat::Timetable);
     }
 
@@ -144,7 +149,9 @@ impl Rounds {
         follow(&mut self.open_tries, load.open_tries as f32);
         follow(&mut self.commits_per_s, commits / (now - then).max(BEAT).as_secs_f32());
 
-        let pays = self.core_wanted > self.core_got * SHORTAGE && self.open_tries > load.busy_tries as f32;
+        let has_many_tries = self.open_tries > load.busy_tries as f32;
+        self.is_saturated = has_many_tries && load.open_tries > 0 && self.core_got > SATURATED_PERCENT;
+        let pays = has_many_tries && self.core_wanted > self.core_got * SHORTAGE;
         let most_s = SHARE_OF_OPEN_TIME * self.open_tries / self.commits_per_s;
         let fits = |period: &Duration| *period <= longest && period.as_secs_f32() <= most_s;
         let periods = std::iter::successors(pays.then_some(BEAT * LEAST_BEATS), |&period| Some(period * 2));
@@ -160,6 +167,13 @@ impl Rounds {
     #[inline]
     pub fn shortest(&self) -> Duration {
         self.long_beat().unwrap_or_default() / ROUNDS_PER_LONG_BEAT
+    }
+
+    /// A driver that can should begin no two flushes within this time. A quick disk would otherwise flush each leader's entry by
+    /// itself, and the loop would wake the log's thread for each. See `journal/decisions/wake-ups.md`.
+    #[inline]
+    pub fn flush_period(&self) -> Duration {
+        if self.is_saturated { BEAT } else { Duration::ZERO }
     }
 
     /// Whether the log's open batch, which has this number and so many records, is to be cut and flushed now.

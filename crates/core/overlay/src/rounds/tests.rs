@@ -34,6 +34,23 @@ fn a_long_beat_ends_with_the_shortage_or_with_the_load() {
     assert_eq!(periods, [Some(8), None, Some(8), None, Some(8), None]);
 }
 
+#[test]
+fn flushes_are_spaced_only_while_many_tries_saturate_the_loop() {
+    let rounds = &mut Rounds::default();
+    let periods = [(90, 1), (90, 200), (60, 200), (90, 200)].map(|(got, open_tries)| {
+        for _ in 0..30 {
+            let core = CoreUse { wanted: got, got, round_ms: 0 };
+            let load = Load { busy_tries: 48, open_tries, commits: 0 };
+            let now = rounds.sampled.0 + LinkSample::INTERVAL;
+            rounds.follow_load(core, load, BEAT, Duration::ZERO, now);
+        }
+        rounds.flush_period()
+    });
+    assert_eq!(periods, [Duration::ZERO, BEAT, Duration::ZERO, BEAT]);
+    rounds.follow_timetable(None);
+    assert_eq!(rounds.flush_period(), Duration::ZERO);
+}
+
 /// A record comes at each of these times, and a flush takes 600. Returns when batches are cut. All are microseconds into the second.
 fn commit(rounds: &mut Rounds, second: u64, arrivals: &[u64]) -> Vec<u64> {
     let at = |us| Now::from_secs(second) + Now::from_micros(us);
