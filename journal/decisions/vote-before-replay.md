@@ -20,7 +20,7 @@ Only the chosen design was built. The others lost on paper:
 
 ## What turned up
 - A start searched every block of every spare segment, and flushed every segment. Both grow with the log, so a deferred start does neither.
-- A node that answered `status` while it replayed made `holdfast run` take a recovery election's wait for a lack of disks. I found that by reading. Such a node is now silent, so `status` may blame a firewall for it.
+- A node that answered `status` while it replayed made `holdfast run` take a recovery election's wait for a lack of disks. I found that by reading. Such a node now gives no status. It still sends test bytes back, which tells `status` that no firewall is to blame.
 - The simulator's first replays were over in 0.1 s, and none of 2,400 seeds elected a replaying replica. In storms they now stand still for up to 6 s first, and 300 seeds had such an election.
 - The planted bug that lets a replaying replica lead passed its first two tests. Its machine applies no ceiling, so it answers no read anyway. The test now asks the root who leads.
 - [The model](../../testing/model/src/replays.rs) was written just after the code. Its rule "caught up before voting" had no counterexample among three nodes, since both others have everything. It now leaves out the admission as a whole.

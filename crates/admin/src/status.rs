@@ -299,7 +299,7 @@ impl Status {
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
         let mut waits = survey.view.waits(survey.statuses());
         for nodes in [&mut waits.awaited, &mut waits.missing, &mut waits.delaying] {
-            nodes.retain(|node| !survey.heard_by_peers.contains(node));
+            nodes.retain(|node| !survey.heard_by_peers.contains(node) && !survey.replaying.contains(node));
         }
         let is_resolved =
             |node: &NodeId| !matches!(survey.answers.get(*node as usize), Some(Answer::Unresolved(_)));
@@ -388,6 +388,9 @@ impl Node {
                 Ok(()) => (NodeState::Up, impairments(status)),
                 Err(why) => (NodeState::Up, Some(format!("its release {why}"))),
             },
+            Answer::Silent if survey.replaying.contains(&id) => {
+                (NodeState::Down, Some("it runs, and is still replaying its disk: wait for it".into()))
+            }
             Answer::NotRunning | Answer::Silent if survey.heard_by_peers.contains(&id) => (
                 NodeState::Down,
                 Some("its peers hear it, but this machine cannot reach it: check the firewall".into()),
@@ -572,6 +575,7 @@ impl Group {
                 None if !voters.contains(&node) && !view.wanted.contains(&node) => {
                     "is down, and leaves once enough replicas agree, or after `holdfast give-up`".into()
                 }
+                None if survey.replaying.contains(&node) => "is replaying its disk".into(),
                 None if survey.heard_by_peers.contains(&node) => "is out of reach".into(),
                 None => "is down".into(),
             };

@@ -33,6 +33,8 @@ pub struct Survey {
     pub answers: Vec<Answer>,
     /// The nodes that have not answered for a while, and that their peers still hear. So they run, and no group waits for them.
     pub heard_by_peers: Vec<NodeId>,
+    /// The nodes that run, and give no status until they have replayed their disks. Their answers are [`Answer::Silent`].
+    pub replaying: Vec<NodeId>,
 }
 
 impl Survey {
@@ -72,8 +74,10 @@ impl Survey {
     /// The nodes that did not answer, and that a peer had just heard. They may have died a moment ago.
     pub(crate) fn heard_and_missed(&self) -> impl Iterator<Item = NodeId> {
         let heard = self.statuses().flat_map(|status| &status.heard).copied();
-        let is_missed =
-            |node| matches!(self.answers.get(node as usize), Some(Answer::Silent | Answer::NotRunning));
+        let is_missed = |node| {
+            matches!(self.answers.get(node as usize), Some(Answer::Silent | Answer::NotRunning))
+                && !self.replaying.contains(&node)
+        };
         heard.filter(move |&node| self.view.duty(node) != Duty::Removed && is_missed(node))
     }
 

@@ -46,6 +46,9 @@ pub enum SurveyError {
          and check that this machine can reach their ports"
     )]
     Unreachable(usize),
+    /// No node gave a status, and this many are replaying.
+    #[error("no node can answer yet: {0} of the cluster's {1} run, and are still replaying their disks")]
+    Replaying(usize, usize),
     /// The wait of this length ended, with this last status.
     #[error("the cluster is not healthy after {0:.0?}:\n{1}")]
     Unhealthy(Duration, Box<Status>),
@@ -165,6 +168,7 @@ impl Surveyor {
         let (mut linked, mut asked_again) = (BTreeSet::new(), BTreeSet::new());
         let mut dialled_again = BTreeSet::new();
         let mut cold_pages = BTreeMap::new();
+        let mut echoed = BTreeSet::new();
         let many_nodes = self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         let mut deadline = ask_at + TIMEOUT + self.patience + TIMEOUT_PER_NODE * many_nodes;
         loop {
@@ -179,17 +183,22 @@ impl Surveyor {
                 deadline = deadline.max(now + ASK_INTERVAL + TIMEOUT);
             }
             if silent.is_empty() || now >= deadline {
-                for node in silent {
+                let replaying = Vec::from_iter(silent.iter().copied().filter(|node| echoed.contains(node)));
+                for node in silent.into_iter().filter(|node| !echoed.contains(node)) {
                     answers[node as usize] = self.explain_silence(node);
                 }
                 let mut view = self.view.clone();
                 if !self.cluster.salvage {
                     self.cluster.readdress(&mut view.nodes);
                 }
-                return (Survey { view, answers, heard_by_peers: Vec::new() }, has_view);
+                return (Survey { view, answers, heard_by_peers: Vec::new(), replaying }, has_view);
             }
             if now >= ask_at {
                 self.ask(&silent, all_with_view);
+                // A link keeps its order. So a node that sends these back, and no status before them, withholds it.
+                for &node in silent.iter().filter(|node| linked.contains(*node)) {
+                    self.endpoint.send(Peer::Node(node), &Message::TestBytes(Default::default()));
+                }
                 ask_at = now + ASK_INTERVAL;
             }
             linked.extend(silent.iter().copied().filter(|&node| self.endpoint.is_linked(Peer::Node(node))));
@@ -227,6 +236,10 @@ impl Surveyor {
                         }
                         linked.insert(node);
                         (node, Answer::Status(status))
+                    }
+                    Event::Message(Peer::Node(node), Message::TestBytes(_)) => {
+                        echoed.insert(node);
+                        return;
                     }
                     Event::LinkDown(Peer::Node(node))
                         if linked.contains(&node) && asked_again.insert(node) =>
@@ -302,6 +315,9 @@ impl Surveyor {
         if survey.statuses().next().is_some() {
             return Ok(survey);
         }
+        if !survey.replaying.is_empty() {
+            return Err(SurveyError::Replaying(survey.replaying.len(), survey.view.node_ids().count()));
+        }
         let denied = (0..).zip(&survey.answers).find_map(|(node, answer)| match answer {
             Answer::Denied(why) => Some(SurveyError::Denied(node, *why)),
             Answer::Unresolved(why) => Some(SurveyError::Unresolved(node, why.clone())),
@@ -375,8 +391,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_node_that_closes_its_link_in_a_survey_is_asked_again() {
+    fn cluster_of_one() -> ClusterFile {
         let layout = Layout {
             nodes: crate::local::free_addresses(1).unwrap(),
             homes: 1,
@@ -385,7 +400,35 @@ mod tests {
             timing: Default::default(),
             cells: Default::default(),
         };
-        let cluster = ClusterFile::create(layout).unwrap();
+        ClusterFile::create(layout).unwrap()
+    }
+
+    #[test]
+    fn a_node_that_withholds_only_its_status_is_said_to_replay() {
+        let cluster = cluster_of_one();
+        let mut node = Endpoint::listen(&cluster, 0).unwrap();
+        let status = std::thread::spawn(move || {
+            let mut surveyor = Surveyor::new(&cluster).unwrap();
+            surveyor.patience = Duration::from_secs(1);
+            surveyor.status()
+        });
+        while !status.is_finished() {
+            let mut echoes = Vec::new();
+            node.poll(Duration::from_millis(10), |event| {
+                if let Event::Message(from, bytes @ Message::TestBytes(_)) = event {
+                    echoes.push((from, bytes));
+                }
+            });
+            echoes.iter().for_each(|(to, bytes)| node.send(*to, bytes));
+            node.flush();
+        }
+        let error = status.join().unwrap().unwrap_err().to_string();
+        assert!(error.contains("still replaying"), "{error}");
+    }
+
+    #[test]
+    fn a_node_that_closes_its_link_in_a_survey_is_asked_again() {
+        let cluster = cluster_of_one();
         let mut node = Endpoint::listen(&cluster, 0).unwrap();
         let survey = std::thread::spawn(move || {
             let mut surveyor = Surveyor::new(&cluster).unwrap();

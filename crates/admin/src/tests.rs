@@ -59,7 +59,7 @@ impl Scene {
             }
         }
         let answers = statuses.into_iter().map(|status| Answer::Status(status.into())).collect();
-        Scene { layout, survey: Survey { view, answers, heard_by_peers: Vec::new() } }
+        Scene { layout, survey: Survey { view, answers, heard_by_peers: Vec::new(), replaying: Vec::new() } }
     }
 
     fn of_node(&mut self, node: usize) -> &mut NodeStatus {
@@ -122,6 +122,19 @@ fn a_node_that_only_this_machine_cannot_reach_is_neither_leaderless_nor_awaited(
         text.contains("Node 0 is out of reach.") && text.contains("this machine cannot reach it"),
         "{text}"
     );
+}
+
+#[test]
+fn a_node_that_replays_is_neither_out_of_reach_nor_to_be_given_up() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.survey.answers[0] = Answer::Silent;
+    [1, 2].into_iter().for_each(|node| scene.of_node(node).replicas[0].applied = 1);
+    scene.of_node(1).heard = vec![0];
+    assert!(scene.status().to_string().contains("give-up"));
+    scene.survey.replaying = vec![0];
+    assert_eq!(scene.survey.heard_and_missed().count(), 0);
+    let text = scene.status().to_string();
+    assert!(text.contains("it runs, and is still replaying its disk") && !text.contains("give-up"), "{text}");
 }
 
 #[test]
@@ -325,7 +338,7 @@ fn an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order() {
     let answer = |(node, logged_tickets)| {
         Answer::Status(Box::new(NodeStatus { node, logged_tickets, ..Default::default() }))
     };
-    let survey = Survey { view, answers: logs.clone().map(answer).into(), heard_by_peers: Vec::new() };
+    let survey = Survey { view, answers: logs.clone().map(answer).into(), heard_by_peers: Vec::new(), replaying: Vec::new() };
     assert_eq!(crate::operator::earlier_tickets(&survey, &logs), [4, 4, 5]);
     // After a power loss none has caught up, and any log may be the only one with the last order.
     assert!(crate::operator::earlier_tickets(&survey, &[]).contains(&7));

@@ -32,7 +32,8 @@ impl Node {
     }
 
     /// Whether it replays a replica that no leader has found. It then answers no command, like a node that does not listen yet:
-    /// nobody is to judge that group's disks, or give one up, before this one has had its say.
+    /// nobody is to judge that group's disks, or give one up, before this one has had its say. It still sends test bytes back, by which
+    /// a command knows why.
     pub(super) fn is_starting(&self) -> bool {
         self.replicas.values().any(|replica| replica.replays_alone(&self.cx))
     }
