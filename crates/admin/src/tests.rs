@@ -338,7 +338,12 @@ fn an_answer_that_comes_after_a_majority_of_the_root_shows_no_earlier_order() {
     let answer = |(node, logged_tickets)| {
         Answer::Status(Box::new(NodeStatus { node, logged_tickets, ..Default::default() }))
     };
-    let survey = Survey { view, answers: logs.clone().map(answer).into(), heard_by_peers: Vec::new(), replaying: Vec::new() };
+    let survey = Survey {
+        view,
+        answers: logs.clone().map(answer).into(),
+        heard_by_peers: Vec::new(),
+        replaying: Vec::new(),
+    };
     assert_eq!(crate::operator::earlier_tickets(&survey, &logs), [4, 4, 5]);
     // After a power loss none has caught up, and any log may be the only one with the last order.
     assert!(crate::operator::earlier_tickets(&survey, &[]).contains(&7));

@@ -28,6 +28,8 @@ pub struct Drive {
     pub spoils: Option<[u8; 8]>,
     /// No step of a deferred replay ends while this is set.
     pub stalls_replay: bool,
+    /// The nemesis has damaged this machine's disk, or made it refuse reads. Only then may a deferred replay fail.
+    pub was_damaged: bool,
     /// What each such step takes.
     pub(super) replay_step: Micros,
     /// None begins before this.
@@ -73,6 +75,7 @@ impl Drive {
             slow_until: 0,
             spoils: None,
             stalls_replay: false,
+            was_damaged: false,
             replay_step: 0,
             replay_from: 0,
             replays_first: false,

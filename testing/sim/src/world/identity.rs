@@ -133,10 +133,8 @@ impl World {
     }
 
     fn start_again_to_replay_first(&mut self, node: NodeId) {
-        let damage = [Seen::DamagedDisk, Seen::LatentDamage, Seen::RotWhileDown, Seen::ReadErrors];
         assert!(
-            damage.iter().any(|&it| self.coverage[it] > 0)
-                || self.expected_ending == Some(Ending::ReplayFailed),
+            self.drive(node).was_damaged || self.expected_ending == Some(Ending::ReplayFailed),
             "n{node}'s replay fails on a sound disk"
         );
         self.coverage.note(Seen::DamageFoundLate);

@@ -565,6 +565,7 @@ fn cut(world: &mut World, links: Vec<(Peer, Peer)>) -> Remedy {
 /// Flips some bytes, or zeroes a stretch of a file, or cuts one short.
 fn damage(world: &mut World, node: NodeId) {
     world.coverage.note(Seen::DamagedDisk);
+    world.drive(node).was_damaged = true;
     let (disk, rng) = (world.drive(node).disk.clone(), &mut world.rng);
     let files = disk.list().expect("a disk in memory can be listed");
     let Some((name, bytes)) = files.choose(rng).filter(|(_, bytes)| *bytes > 0 && rng.random()) else {

@@ -150,6 +150,7 @@ impl Nemesis {
         if self.was_ever_whole && !self.all_are_spoiled {
             world.say(format_args!("*** n{node}'s disk rots"));
             world.coverage.note(Seen::LatentDamage);
+            world.drive(node).was_damaged = true;
             self.spoiled = Some(node);
             self.scrubbed_after = Some(passes + 2);
             let disk = world.drive(node).disk.clone();
@@ -196,6 +197,7 @@ impl Nemesis {
             if is_all_intact_somewhere(&voters, &before, &after) {
                 world.say(format_args!("*** n{node}'s disk is damaged"));
                 world.coverage.note(Seen::RotWhileDown);
+                world.drive(node).was_damaged = true;
                 world.drive(node).disk = disk;
             } else {
                 after[node as usize] = was;
@@ -226,6 +228,7 @@ impl Nemesis {
             let death = draw_death(world);
             world.kill(Peer::Node(node), death);
             world.say(format_args!("*** n{node}'s disk refuses reads"));
+            world.drive(node).was_damaged = true;
             let disk = world.disk(node).clone();
             if world.rng.random() {
                 disk.fail_reads_after(spread(&mut world.rng, 1, 200) - 1);
