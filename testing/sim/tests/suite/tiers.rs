@@ -339,3 +339,29 @@ fn cold_followers_answer_comparisons() {
     let before = passes(&scene.world);
     assert!(scene.world.run_until(20 * SECOND, |world| passes(world) >= before + 3));
 }
+
+/// It cannot fold until its replay has ended, so every start after it must hold all that it has logged meanwhile.
+#[test]
+fn a_replaying_node_logs_no_more_than_its_memory_can_replay() {
+    let mut scene = Scene::loaded_with(Setup { replay_step: Some(5 * MILLI), ..setup() });
+    scene.fold_all();
+    // A start may use half of the budget for pages too.
+    let budget_bytes = std::mem::replace(&mut scene.world.setup.memory_budget_bytes, 256 << 10);
+    scene.world.setup.memory_limit_bytes -= (budget_bytes - (256 << 10)) as u64;
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.drive(2).stalls_replay = true;
+    scene.world.start(2);
+    assert!(scene.world.run_until(2 * SECOND, |it| it.node(2).unwrap().replaying_voters().count() == 4));
+    for page in 0..PAGES {
+        let written = scene.world.perform(scene.peer, async move |program| {
+            let rest = [page as u8 | 1; PAGE_BYTES - 16];
+            let write = async |it: &mut _| holdfast_client::Try::write(it, page * PAGE + 16, &rest);
+            run(&program, Mode::Writing, write).await
+        });
+        assert_eq!(written, Ok(()));
+    }
+    scene.world.drive(2).stalls_replay = false;
+    scene.await_agreement();
+    scene.assert_within_memory();
+    scene.assert_whole(0..PAGES);
+}

@@ -208,6 +208,8 @@ pub struct Room {
     paging: Option<Paging>,
     /// Some data was turned down until the disk has been measured.
     awaits_measure: bool,
+    /// The entries that its replicas have logged while they replayed.
+    unreplayed_bytes: u64,
 }
 
 impl Room {
@@ -225,6 +227,7 @@ impl Room {
             awaits_freed: false,
             paging: None,
             awaits_measure: false,
+            unreplayed_bytes: 0,
         }
     }
 
