@@ -88,6 +88,9 @@ pub struct Args {
     /// For tests: replay a directory with more than this while the node runs
     #[arg(long, hide = true, default_value_t = holdfast_node::REPLAY_FIRST_BYTES)]
     replay_first_bytes: u64,
+    /// For tests: the random reads a second that let a disk hold more data than the memory. With 0 every disk does
+    #[arg(long, hide = true)]
+    least_reads_per_s: Option<u32>,
     /// The node runs, and is to restart: only say whether this program could take over
     #[arg(long, hide = true, requires = "id")]
     rehearse: bool,
@@ -136,6 +139,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         log_limit_bytes: args.log_limit,
         only_weighs: args.only_weigh,
         replay_first_bytes: std::env::var_os(REPLAY_FIRST).map_or(args.replay_first_bytes, |_| u64::MAX),
+        least_reads_per_s: args.least_reads_per_s,
     };
     if args.rehearse {
         holdfast_node::rehearse(&options)?;

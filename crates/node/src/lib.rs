@@ -66,6 +66,8 @@ pub struct Options {
     pub only_weighs: bool,
     /// A directory with more than this to replay is replayed while the node runs. See [`REPLAY_FIRST_BYTES`].
     pub replay_first_bytes: u64,
+    /// For tests, which must not depend on their disk: how fast it must be for pages to be cold. `None`: the protocol's default.
+    pub least_reads_per_s: Option<u32>,
 }
 
 /// A node replays up to this much before it listens. That takes 2 s on a slow disk, and finds any damage without a second start.

@@ -22,6 +22,11 @@ use tempfile::TempDir;
 pub use build::{binary, build, build_apart, is_prebuilt};
 pub use holdfast_known::skip;
 
+/// With this argument a node finds any disk too slow for cold pages, and takes only the data that fits its memory.
+pub const SLOW_DISK: &str = "--least-reads-per-s=4294967295";
+/// With this one it finds any disk fast enough.
+pub const FAST_DISK: &str = "--least-reads-per-s=0";
+
 /// Generous, since it only bounds a test that is failing.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 25;

@@ -395,8 +395,8 @@ fn small_cluster(options: &[&str]) -> Cluster {
 
 #[test]
 fn the_backup_of_a_full_cluster_fits_another_of_its_size() {
-    let [full, other] =
-        [(); 2].map(|()| small_cluster(&["--memory-limit", "80MiB", "--memory-budget", "8MiB"]));
+    let options = ["--memory-limit", "80MiB", "--memory-budget", "8MiB", holdfast_testbed::SLOW_DISK];
+    let [full, other] = [(); 2].map(|()| small_cluster(&options));
     let (space, mut next) = (attach(full.folder()), SPACE_BASE);
     space.set_timeout(TIMEOUT);
     for len in [1 << 20, 1 << 16, 1 << 12] {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use holdfast::{Addr, Error, SPACE_BASE, Space};
-use holdfast_testbed::Cluster;
+use holdfast::{Addr, SPACE_BASE, Space};
+use holdfast_testbed::{Cluster, FAST_DISK};
 
 use crate::{assert_contains, attach, succeeds};
 
@@ -28,17 +28,15 @@ fn count_up(space: &Space) {
 #[test]
 fn more_data_than_memory_outlasts_kills_and_a_backup() {
     let mut cluster = Cluster::create(3, 3, |_| ());
-    cluster.set_node_args(&["--memory-limit", "40MiB", "--memory-budget", "16MiB"]);
+    cluster.set_node_args(&["--memory-limit", "40MiB", "--memory-budget", "16MiB", FAST_DISK]);
     cluster.start_all();
     cluster.wait_healthy();
     let space = attach(cluster.folder());
     space.set_timeout(Duration::from_secs(120));
-    let is_slow = |cluster: &Cluster| (0..3).any(|node| cluster.log(node).contains("reads too slowly"));
     for mebibyte in 0..DATA_MIB {
-        match space.run(|section| section.write(Addr(SPACE_BASE + mebibyte * MIB), &bytes_of(mebibyte, 0))) {
-            Err(Error::NoSpace(_)) if is_slow(&cluster) => return holdfast_known::skip("a faster disk"),
-            written => written.unwrap(),
-        }
+        space
+            .run(|section| section.write(Addr(SPACE_BASE + mebibyte * MIB), &bytes_of(mebibyte, 0)))
+            .unwrap();
     }
     let status = cluster.wait_healthy();
     assert!(status.nodes.iter().all(|node| node.cold_bytes > DATA_MIB * MIB / 2), "{status}");

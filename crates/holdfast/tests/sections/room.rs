@@ -54,7 +54,13 @@ fn of_rival_loads_that_fill_the_space_one_wins_and_all_get_its_data() {
 #[test]
 fn so_it_is_if_they_fill_the_nodes_memory() {
     let mut cluster = Cluster::create(1, 2, |_| ());
-    cluster.set_node_args(&["--memory-limit", "256MiB", "--memory-budget", "64MiB"]);
+    cluster.set_node_args(&[
+        "--memory-limit",
+        "256MiB",
+        "--memory-budget",
+        "64MiB",
+        holdfast_testbed::SLOW_DISK,
+    ]);
     cluster.start_all();
     cluster.wait_healthy();
     let space = attach(&cluster);

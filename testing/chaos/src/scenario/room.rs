@@ -19,7 +19,9 @@ use crate::lab::{Host, disk};
 
 const MIB: usize = 1 << 20;
 const MEMORY_BYTES: u64 = 640 << 20;
-/// The same during a long doubt, with a budget to match.
+/// Where pages may be cold, five times the data would fit, and be written to the disk.
+const SLOW_DISK: &str = "--least-reads-per-s=4294967295";
+/// The limit during a long doubt, with a budget to match.
 const LITTLE_MEMORY: (u64, &str) = (256 << 20, "--memory-budget=32MiB");
 const COMMITS_IN_DOUBT: u64 = 1_500_000;
 const LONGEST_DOUBT: Duration = Duration::from_secs(20);
@@ -90,7 +92,7 @@ impl Trial<'_, '_> {
 
     /// While the memory is full, a node misses more than the log keeps, and must take copies.
     pub(super) fn full_memory(&mut self, absent: Host) -> Result<()> {
-        self.restart_each(|trial, node| trial.start_within(node, MEMORY_BYTES, &[]))?;
+        self.restart_each(|trial, node| trial.start_within(node, MEMORY_BYTES, &[SLOW_DISK]))?;
         let space = Space::attach(self.lab.cluster_file())?;
         let blocks = fill(&space);
         self.lab.check_alive()?;
@@ -107,7 +109,7 @@ impl Trial<'_, '_> {
             let bytes = block.0.to_le_bytes().repeat(MIB / 8);
             space.run(|section| section.write(block, &bytes)).context("cannot overwrite")?;
         }
-        self.start_within(absent, MEMORY_BYTES, &[])?;
+        self.start_within(absent, MEMORY_BYTES, &[SLOW_DISK])?;
         self.lab.await_whole(|_| true)?;
         free(&space, &blocks)?;
 
