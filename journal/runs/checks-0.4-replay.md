@@ -21,8 +21,9 @@ They are from [failures.md](../../docs/operations/failures.md), [recovery.md](..
 | A node that lacks memory says how much it needs. | A start with a third of it. | Held. |
 | `restart` takes the next node only when all have caught up. | The first node's replay was held for 12 s. | Held. |
 | `backup` and `remove` work meanwhile. | A backup with one node dead and one replaying. On five nodes, `remove` of another node and of the replayer, and a return after its replicas had been rebuilt. | Held. The backup was not restored. |
+| `holdfast run` goes on from the last run's disks. | A run with 400 MiB was killed with all its nodes. | Held. |
 | 0.3.0's directories open, and it reads all that is written before `--finish`. | Upgrade under load. Back to 0.3.0, one node from the middle of a replay. A replayer under a leader of 0.3.0. `--finish` during a replay. | Held. |
-| A start needs no more memory than the node had. | Data of 2.4 and 3.3 times the memory, with the second kill, late damage, an old copy, all restarted, and heavy writes during a held replay. | **Broken** by the last: finding 1. |
+| A start needs no more memory than the node had. | Data of 2.4 and 3.3 times the memory, with the second kill, late damage, an old copy, all restarted, random faults, and heavy writes during a held replay. | **Broken** by the last: finding 1. |
 
 No run lost a write or gave a wrong answer.
 
@@ -30,6 +31,7 @@ No run lost a write or gave a wrong answer.
 1. **A node with cold pages could log so much during its replay that it never started again.** It cannot fold until the replay ends, and entries that are only on its disk counted for no memory.
    With 160 MiB of data, a limit of 80 MiB and 45 s of writes, it logged 700 MB, ran out of memory, and then refused to start with less than 542 MiB.
    Such a node now logs a sixteenth of its memory at most, and then stays behind. `a_replaying_node_logs_no_more_than_its_memory_can_replay` fails without that.
+   The price is [cold-replayer-stays-behind](../bugs/cold-replayer-stays-behind.md).
    Taking no entries at all would be simpler, but would take the vote from just the nodes that have most to replay. The bound counts bytes of entries and begins anew at each start, so tiny scattered writes or many kills in mid-replay might still outgrow a node that was nearly full. Neither was tried.
 2. **`status` blamed a firewall for a replaying node** that no leader had found, or said to start nodes that ran. That also happened in a cluster that served, if the node's replicas had been moved meanwhile. It now says that the node is replaying.
 
@@ -43,4 +45,4 @@ Left as they are:
 It now asks whether that very machine's disk was damaged. `never_seen` may skip the three events of replays: no run without `--replays` can reach them, and `seeds_with_slow_replays_and_late_damage_pass` demands each.
 
 ## Not checked
-`holdfast run` with a large directory, cells, a real power loss, and any replay of over 1.2 GiB.
+Cells, a real power loss, `holdfast chaos`'s own faults with deferred replays, and any directory of over 1.2 GiB.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use holdfast_client::{Failure, Mode};
+use holdfast_known::known_issue;
 use holdfast_sim::world::Death;
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
@@ -340,9 +341,8 @@ fn cold_followers_answer_comparisons() {
     assert!(scene.world.run_until(20 * SECOND, |world| passes(world) >= before + 3));
 }
 
-/// It cannot fold until its replay has ended, so every start after it must hold all that it has logged meanwhile.
-#[test]
-fn a_replaying_node_logs_no_more_than_its_memory_can_replay() {
+/// Node 2 votes, and its replay stands still while three times its memory is written over.
+fn overwrite_during_replay() -> Scene {
     let mut scene = Scene::loaded_with(Setup { replay_step: Some(5 * MILLI), ..setup() });
     scene.fold_all();
     // A start may use half of the budget for pages too.
@@ -360,6 +360,23 @@ fn a_replaying_node_logs_no_more_than_its_memory_can_replay() {
         });
         assert_eq!(written, Ok(()));
     }
+    scene
+}
+
+#[test]
+fn a_second_death_stops_nothing_late_in_a_cold_nodes_replay() {
+    let mut scene = overwrite_during_replay();
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    let stored = scene.store(0..STEP);
+    known_issue("cold-replayer-stays-behind", "the homes wait", || {
+        assert_eq!(stored, Ok(()), "the homes wait")
+    });
+}
+
+/// It cannot fold until its replay has ended, so every start after it must hold all that it has logged meanwhile.
+#[test]
+fn a_replaying_node_logs_no_more_than_its_memory_can_replay() {
+    let mut scene = overwrite_during_replay();
     scene.world.drive(2).stalls_replay = false;
     scene.await_agreement();
     scene.assert_within_memory();
