@@ -25,6 +25,8 @@ They are from [failures.md](../../docs/operations/failures.md), [recovery.md](..
 | 0.3.0's directories open, and it reads all that is written before `--finish`. | Upgrade under load. Back to 0.3.0, one node from the middle of a replay. A replayer under a leader of 0.3.0. `--finish` during a replay. | Held. |
 | A start needs no more memory than the node had. | Data of 2.4 and 3.3 times the memory, with the second kill, late damage, an old copy, all restarted, random faults, and heavy writes during a held replay. | **Broken** by the last: finding 1. |
 
+`holdfast chaos` also passed on six nodes with `--replay-first-bytes 0`, through `kill-leader`, `kill-all`, `old-disk`, `damaged-disk`, `newest-away`, `latent-damage` and `twin`. Its slowest section took 0.66 s.
+
 No run lost a write or gave a wrong answer.
 
 ## Findings
@@ -45,4 +47,4 @@ Left as they are:
 It now asks whether that very machine's disk was damaged. `never_seen` may skip the three events of replays: no run without `--replays` can reach them, and `seeds_with_slow_replays_and_late_damage_pass` demands each.
 
 ## Not checked
-Cells, a real power loss, `holdfast chaos`'s own faults with deferred replays, and any directory of over 1.2 GiB.
+Cells, a real power loss, the made-up next release's `upgrades.rs`, and any directory of over 1.2 GiB.
