@@ -109,7 +109,7 @@ impl<M: StateMachine> Stored<M> {
         }
     }
 
-    /// In place of all that follows the base: the replica starts from the log's outline, and is [replayed](super::replay) as it runs.
+    /// In place of all that follows the base: the replica starts from the log's outline, and is replayed as it runs.
     pub fn defer(&mut self, Remains { outline, state, .. }: Remains) {
         let replay = Replay::new(self.log.clone(), self.members.clone(), outline.last.index);
         self.replay = Some(Box::new(replay));
