@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::thread;
 
 use holdfast::collections::Queue;
-use holdfast::{Plain, Ptr, Result, Section, Space, Spare};
+use holdfast::layout::Layout;
+use holdfast::{Plain, Ptr, Result, RootType, Section, Space, Spare, block_on};
 use holdfast_testbed::Cluster;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -91,6 +92,22 @@ fn a_new_field_is_recorded_first_and_then_keeps_its_meaning() {
     assert_refused::<with_rest::Shop>(&space, "`rest`");
     open::<with_cost::Shop>(&space).unwrap();
     open::<with_link::Shop>(&space).unwrap();
+}
+
+/// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.
+#[test]
+fn a_build_that_shows_no_name_for_its_new_field_is_refused() {
+    fn refusal<T: Plain>(space: &Space, field: &str) -> String {
+        let json = Layout::of::<T>().to_json().replace(&format!("\"name\":\"{field}\","), "");
+        let of = RootType { tag: 0, layout: json.as_bytes() };
+        let recorded = space.run(|section| block_on(section.as_async().root_record_layout(b"shop", of)));
+        recorded.unwrap_err().to_string()
+    }
+    let (_cluster, space) = start(1);
+    assert!(refusal::<with_price::Shop>(&space, "price").contains("HOLDFAST_FIELDS"));
+    assert!(refusal::<with_all::Shop>(&space, "rest").contains("HOLDFAST_FIELDS"));
+    record::<with_cost::Shop>(&space).unwrap();
+    assert!(refusal::<with_price::Shop>(&space, "price").contains("HOLDFAST_FIELDS"));
 }
 
 #[test]

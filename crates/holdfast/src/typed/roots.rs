@@ -365,7 +365,11 @@ impl AsyncSection {
         if self.agreements().contains(hash) {
             return Ok(None);
         }
-        let doubt = self.parse_layout(json)?.doubt();
+        let layout = self.parse_layout(json)?;
+        if let Some(refusal) = layout.unnamed_beside_spare() {
+            return Err(self.fail(Error::Invalid(refusal)));
+        }
+        let doubt = layout.doubt();
         if doubt.is_none() {
             self.agreements().insert(hash);
         }

@@ -61,6 +61,7 @@ impl Layout {
                 let [side, stored_side] = sides((self, fields), (stored, stored_fields));
                 let (fields, stored_fields) = (&side.common, &stored_side.common);
                 let difference = (comparison.between_lists(&ours.name, fields, stored_fields))
+                    .or_else(|| names_of(&side.added).is_none().then(|| needs_names(&ours.name)))
                     .or_else(|| find_unfit(self, &ours.name, &side.added))
                     .or_else(|| find_unfit(stored, &ours.name, &stored_side.added));
                 if let Some(difference) = difference {
@@ -180,6 +181,14 @@ impl Comparison<'_> {
             contrast(&format!("{owner} has the fields"), list(self.ours, ours), list(self.stored, stored))
         })
     }
+}
+
+/// Why a struct that has spare bytes, or uses some, is refused.
+pub(super) fn needs_names(owner: &str) -> String {
+    format!(
+        "{owner} has or uses spare bytes, and this program does not show all its fields' names, so two builds could give those \
+         bytes two meanings. Compile with -std=c++20, or list the fields with HOLDFAST_FIELDS, as bit-fields need even there"
+    )
 }
 
 fn find_unfit(layout: &Layout, owner: &str, added: &[Field]) -> Option<String> {

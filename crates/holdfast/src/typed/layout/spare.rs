@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::compare::needs_names;
 use super::{Field, Kind, Layout, SPARE, Type, TypeIndex};
 
 impl Type {
@@ -14,6 +15,16 @@ impl Type {
 impl Layout {
     pub(crate) fn has_spare(&self) -> bool {
         self.types.iter().any(Type::is_spare)
+    }
+
+    /// The refusal of a struct that has spare bytes and a field with no name. Two builds' new fields may differ in nothing else.
+    pub(crate) fn unnamed_beside_spare(&self) -> Option<String> {
+        let lacks_name = |of: &&Type| {
+            let Kind::Struct { fields } = &of.kind else { return false };
+            let is_spare = |field: &Field| self[field.of].is_spare();
+            fields.iter().any(is_spare) && fields.iter().any(|field| field.name.is_none() && !is_spare(field))
+        };
+        self.types.iter().find(lacks_name).map(|of| needs_names(&of.name))
     }
 
     /// The first class or handle within a type's own bytes. Those need their constructor, so zeros are no value of theirs.
