@@ -197,7 +197,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 
 ## Runs and reviews that found bugs
 - [checks-0.4-core](runs/checks-0.4-core.md): attempts to break timelines and the upgrade to level 3, and their changed tests
-- [checks-0.4-library](runs/checks-0.4-library.md): attempts to break serials, roots, queues, unwatched calls and Python's interruptions, and their changed tests
+- [checks-0.4-library](runs/checks-0.4-library.md): attempts to break serials, roots, queues, unwatched calls and Python's interruptions, then the ordered map, locks, barriers, a queue's calls and spare bytes, and their changed tests
 - [bugs-simulator](runs/bugs-simulator.md): the simulator, among them the ones that lost data
 - [slow-seeds](runs/slow-seeds.md): the simulator's seeds that missed the 2 s under one fault
 - [bugs-members](runs/bugs-members.md): restarts and old disks in the middle of a move of replicas

@@ -44,3 +44,45 @@ All three reasons stand. Each is a [limit](../../docs/reference/limits.md) now, 
 | `own_thread.cpp`, for the cases `depends-on-skips-fields` and `depends-on-skips-more` | As strict. It has all four kinds of difference, and also demands that no executor ran. |
 | The expected failures of `undeclared-state` and `call-sees-passing-zone` | They had been deleted, and are back. |
 | `nor_does_one_hold_up_its_own_threads_calls`, `nor_do_two_releases_of_a_plugin_in_one_process` | Weaker, though unchanged: their calls no longer took the executors' path. The first now shares its procedure, and the second has a twin with `plain::call`. |
+
+## The second check: the ordered map, locks, barriers, a queue's calls and spare bytes
+
+Another model that wrote none of it tried these, on real processes.
+
+### The promises, and the record
+Three C++ programs with plain pointers, built by GCC and Clang, logged each answer. One ran in the checking mode. Keys and values had 512 bytes, so leaves split and merged all the time.
+In two runs, of 75 and 100 s, there were 10 kills and 9 pauses of programs, and 8 kills and 9 pauses of nodes. Python then read the data, and judged the log. No answer was wrong, and the only error was `Lapsed`.
+
+| promise | how it was judged | answers |
+|---|---|---|
+| An ordered map loses no entry, and a range is exact in both directions. | Each writer's count says which keys it has. Scans read the counts too. | 33,545 writes, 11,939 scans |
+| A scan sees no phantom. | A section inserts into a range only if that has under 30 entries. | 10,291 |
+| A lock has one holder, whose sections fail once it has lapsed. | No holder's steps lie among another's. Some slept past their time limits. | 3,197 steps, 54 refusals |
+| A barrier lets nobody through early, and a lost member breaks it. | After each wait, all ten members' arrivals are there. No rank is given twice. | 6,898 waits, 62 refusals |
+| A queue's call takes effect once, and a claimed job is not lost. | Each pushed id is popped, completed or still there, once. The 15 that are missing are fewer than the 40 pops whose callers were killed. | 81,290 pushes |
+
+Without faults, these held too:
+- Keys' order at the ends of each type, with every kind of bound, in Python. Python read floats, signed numbers and arrays that C++ had written in the same order.
+- An ordered map against a model, with undone sections, older snapshots and loads.
+- Stale handles and tokens are refused, also when a queue is destroyed under 32 callers. A lock that is lost after `validate` fails a section, and a load.
+- 24 sleeping callers all wake for 24 entries. Barriers of 1, 8, 9 and 65 wait for their last member.
+- On nodes of 0.3.0, `call_push` works, and the rest is refused with the upgrade step.
+- An old build carries new fields, a bit-field and a pointer among them, through C++'s containers and Python's collections and records. `holdfast show` prints them.
+
+Not tried: programs in C itself, Rust under faults, a count of leaks, and backups.
+
+### Findings
+
+| finding | outcome |
+|---|---|
+| In C++17, two builds put `double fuel` and `double toll` in the same spare bytes. Both were let in, and each changed the other's number. | [Fixed](../bugs/unnamed-new-fields.md). |
+| Two roots lead to one object, and each of two builds records its field only on the root that it opens. Both are let in. | Not changed. It goes against the guide's second step, which now says why. A check across roots could go only by structs' names, which unrelated programs may share. |
+| A slow member's wait for a complete round fails once somebody has joined again. | The guide now says so. Nobody passes early. |
+
+### The changed test
+`a_call_that_is_postponed_again_and_again_soon_goes_back_to_its_caller` demanded that such a call ends. Its two successors are right about the new rule, but together **weaker**: in both the wait ends by itself, so neither tests a bound.
+Two bounds remain. A call is declined after 1,024 stops without getting farther, and it runs in its caller after two timeouts. `a_call_that_is_postponed_without_end_goes_back_to_its_caller` is the old test with the first bound: 11 s, where it had 1 s.
+Our first draft allowed 6 s, and failed. It took the stops to be 5 ms apart, but an idle executor wakes only every 10 ms.
+
+On real nodes, 48 threads pushed by calls until a space of 4 MiB was full. Each call ended within 0.75 s, and exactly the 26,389 that succeeded were stored.
+With one replica, and a node down for 25 s, calls went on in five runs of six. In the other they waited until it was back, as calls in doubt must, and each was stored once.

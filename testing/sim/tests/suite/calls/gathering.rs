@@ -1,5 +1,7 @@
 //! A call gathers its lines one round trip at a time, while other sections want some of them.
 
+use std::time::Duration;
+
 use holdfast_sim::Setup;
 use holdfast_sim::world::Limp;
 use holdfast_wire::message::{FromExecutor, Order};
@@ -290,6 +292,20 @@ fn a_call_that_is_postponed_for_two_seconds_stays_with_its_executor() {
     bumper.waits_for_room.set(false);
     assert!(world.run_until(100 * MILLI, |_| call.is_done()), "it has not gone on");
     assert_eq!(world.finish(call), Ok(Some(1)));
+}
+
+/// That takes 1,024 runs, and an idle executor makes one in 10 ms. No timeout helps here.
+#[test]
+fn a_call_that_is_postponed_without_end_goes_back_to_its_caller() {
+    let (mut world, executor, _) = stage();
+    start_executor(&mut world, executor);
+    let call = world.spawn(executor, async |mut program| {
+        program.timeout = Duration::from_secs(60);
+        let shared = program.shared();
+        send_call(&mut program, &shared, DITHER, X, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+    });
+    assert!(world.run_until(11 * SECOND, |_| call.is_done()), "the executor still has the call");
+    assert_eq!(world.finish(call), Ok(None));
 }
 
 /// Each line that the call needs is locked for twice as long as the one before, so its misses always end just after it has been given up.
