@@ -61,6 +61,8 @@ In two runs, of 75 and 100 s, there were 10 kills and 9 pauses of programs, and 
 | A barrier lets nobody through early, and a lost member breaks it. | After each wait, all ten members' arrivals are there. No rank is given twice. | 6,898 waits, 62 refusals |
 | A queue's call takes effect once, and a claimed job is not lost. | Each pushed id is popped, completed or still there, once. The 15 that are missing are fewer than the 40 pops whose callers were killed. | 81,290 pushes |
 
+A third run, of 50 s with 12 faults, followed the fix below, and was right too.
+
 Without faults, these held too:
 - Keys' order at the ends of each type, with every kind of bound, in Python. Python read floats, signed numbers and arrays that C++ had written in the same order.
 - An ordered map against a model, with undone sections, older snapshots and loads.
