@@ -167,6 +167,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [shared-disks](decisions/shared-disks.md): several nodes on one small disk
 - [room](decisions/room.md): memory and disks that fill up, and tables that grow during an outage
 - [backup](decisions/backup.md): one moment of a space that is being written
+- [backup-folders](decisions/backup-folders.md): backups and restores by all nodes at once, and later ones that add only the changes
 - [large-backups](decisions/large-backups.md): backup and restore in bounded memory, with the same file
 - [forced-root](decisions/forced-root.md): after twelve readings, a forced root takes a census and believes nothing of its own
 - [restores](decisions/restores.md): a command is a stale writer too

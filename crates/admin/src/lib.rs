@@ -6,6 +6,7 @@
 
 #![deny(missing_docs)]
 
+mod jobs;
 mod keys;
 pub mod local;
 mod operator;

@@ -154,6 +154,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Floors::check(path, &server.status())?;
     }
     server.rehearse_restarts(program.clone(), std::env::args_os().skip(1).collect());
+    let worker = ["backup-worker".into(), "--cluster".into(), args.cluster.path.clone().into()];
+    server.pass_jobs_to(program.clone(), worker.into());
     if let Some(address) = args.metrics {
         let tokens = holdfast_watch::Tokens::beside(&args.cluster.path);
         if let Err(error) = tokens.read() {

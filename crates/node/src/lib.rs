@@ -27,6 +27,7 @@ mod scribe;
 mod server;
 mod snapshots;
 mod tenure;
+mod worker;
 
 use std::path::PathBuf;
 

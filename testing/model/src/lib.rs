@@ -17,6 +17,7 @@
 //! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
 //! | [`timelines`] | no try mixes two pasts when every node goes back to a snapshot | |
+//! | [`backups`] | a point of a folder has exactly the commits up to its stamp | `commit`, `stamps` |
 //! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
@@ -25,6 +26,7 @@
 
 #![deny(missing_docs)]
 
+pub mod backups;
 pub mod cache;
 pub mod calls;
 pub mod census;

@@ -15,6 +15,7 @@ use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{Answer, GroupState, PortBook, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::keys::KeyId;
+use holdfast_wire::levels::Level;
 use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
@@ -45,6 +46,8 @@ pub const UNFINISHED_FILE: &str = "unfinished.json";
 const FLOORS_FILE: &str = "floors.json";
 /// Each link begins with the list of these, which only grows. So the next run founds a new cluster.
 const MOST_REVOKED_KEYS: usize = 4_096;
+/// A smaller space is saved as quickly into a single file.
+const LEAST_BYTES_FOR_A_FOLDER: u64 = 64 << 20;
 
 pub struct Cluster<'a> {
     site: &'a Site,
@@ -340,7 +343,10 @@ impl<'a> Cluster<'a> {
     pub fn back_up(&mut self, path: &Path) -> anyhow::Result<Option<Floors>> {
         self.await_root()?;
         closing::close(&self.file)?;
-        self.command(&["backup".as_ref(), "--out".as_ref(), path.as_ref()], &AtomicBool::new(false))?;
+        let has_folders = self.surveyor.survey().view.level.written >= Level::THIRD;
+        let kind =
+            if has_folders && self.used_bytes() >= LEAST_BYTES_FOR_A_FOLDER { "--to" } else { "--out" };
+        self.command(&["backup".as_ref(), kind.as_ref(), path.as_ref()], &AtomicBool::new(false))?;
         let survey = self.surveyor.survey();
         let floors = Floors::of(&survey, &Status::new(&self.file.layout, &survey));
         Ok(floors.filter(|_| self.revoked_keys <= MOST_REVOKED_KEYS))

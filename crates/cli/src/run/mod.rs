@@ -84,7 +84,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS")]
     margin: Option<u32>,
     /// Start from this backup, and not from where the last run ended. What that run left is kept
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "PATH")]
     from: Option<PathBuf>,
     // Off by default. It ends a refusal, so it has no figure. It is off because commits are lost if a remaining disk is an old
     // copy. Give it once the missing machine is gone for good. See journal/decisions/jobs.md.

@@ -191,7 +191,7 @@ impl Record {
         self.floors = floors;
         self.write()?;
         if let Some(former) = former.filter(|it| *it != path) {
-            let _ = fs::remove_file(former);
+            let _ = if former.is_dir() { fs::remove_dir_all(former) } else { fs::remove_file(former) };
         }
         self.dir = folder.path().unwrap_or(name);
         Ok(self.backup_of(self.run))

@@ -17,7 +17,7 @@ const LINKS: u64 = 300;
 const STRAY: Addr = Addr(SPACE_BASE + (900 << 20));
 
 /// A linked list of blocks of many sizes, with holes between them, and one huge block that is nearly all zero.
-fn build(space: &Space) {
+pub fn build(space: &Space) {
     let built = space.run(|section| {
         let mut next = Addr(0);
         for number in 0..LINKS {
@@ -37,7 +37,7 @@ fn build(space: &Space) {
 }
 
 /// Checks what `build` made, and returns the heap's blocks.
-fn walk(space: &Space) -> Vec<Allocation> {
+pub fn walk(space: &Space) -> Vec<Allocation> {
     let walked = space.run_read_only(|section| {
         let (mut link, tag) = holdfast::block_on(section.as_async().root_get_tagged("list"))?;
         for number in (0..LINKS).rev() {
@@ -55,7 +55,7 @@ fn walk(space: &Space) -> Vec<Allocation> {
     walked.unwrap()
 }
 
-fn restore_words(file: &Path) -> String {
+pub fn restore_words(file: &Path) -> String {
     format!("restore --cluster cluster.toml --from {}", file.display())
 }
 

@@ -69,3 +69,49 @@ fn more_data_than_memory_outlasts_kills_and_a_backup() {
     }
     cluster.assert_none_died();
 }
+
+#[test]
+fn more_data_than_memory_goes_through_a_folder_of_backups_while_it_is_written() {
+    let start = || {
+        let mut cluster = Cluster::create(3, 3, |_| ());
+        cluster.set_node_args(&["--memory-limit", "40MiB", "--memory-budget", "16MiB", FAST_DISK]);
+        cluster.start_all();
+        cluster.wait_healthy();
+        cluster
+    };
+    let source = start();
+    let space = attach(source.folder());
+    space.set_timeout(Duration::from_secs(120));
+    for mebibyte in 0..DATA_MIB {
+        space
+            .run(|section| section.write(Addr(SPACE_BASE + mebibyte * MIB), &bytes_of(mebibyte, 0)))
+            .unwrap();
+    }
+    count_up(&space);
+    let mut rounds = 1;
+    std::thread::scope(|scope| {
+        let back_up = || succeeds(source.folder(), "backup --cluster cluster.toml --to saved");
+        let backups = scope.spawn(move || [back_up(), back_up()]);
+        while !backups.is_finished() {
+            count_up(&space);
+            rounds += 1;
+        }
+    });
+    let saved = source.folder().join("saved");
+
+    let target = start();
+    let restore = format!("restore --cluster cluster.toml --from {}", saved.display());
+    succeeds(target.folder(), &restore);
+    let space = attach(target.folder());
+    space.set_timeout(Duration::from_secs(120));
+    let counts = Vec::from_iter((0..DATA_MIB).map(|mebibyte| {
+        let mut bytes = vec![0; MIB as usize];
+        space.run(|section| section.read(Addr(SPACE_BASE + mebibyte * MIB), &mut bytes)).unwrap();
+        let count = i64::from_le_bytes(*bytes.first_chunk().unwrap());
+        assert!(bytes == bytes_of(mebibyte, count), "mebibyte {mebibyte} differs");
+        count
+    }));
+    let (first, last) = (counts[0], counts[counts.len() - 1]);
+    let is_one_moment = counts.is_sorted_by(|a, b| a >= b) && first - last <= 1;
+    assert!(is_one_moment && last >= 1 && first <= rounds, "{counts:?}");
+}

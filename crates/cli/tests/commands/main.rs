@@ -2,6 +2,7 @@
 
 mod attaching;
 mod backup;
+mod backup_folders;
 mod bad_input;
 mod cold;
 mod containers;

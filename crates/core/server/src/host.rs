@@ -1,6 +1,7 @@
 //! What a node's homes and root share, beyond what any replica needs.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use holdfast_overlay::rounds::Rounds;
@@ -32,6 +33,8 @@ pub(crate) struct Shared {
     pub graveyard: Graveyard,
     pub pager: Pager,
     pub rounds: Rounds,
+    /// For a backup that is not gaining on programs: the bytes that they may change in a home each second, and until when.
+    pub write_limit: Option<(NonZeroU64, Now)>,
 }
 
 pub(crate) fn new_host(config: Config) -> Host {
@@ -58,6 +61,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         graveyard: Graveyard::default(),
         pager: Pager::default(),
         rounds: Rounds::default(),
+        write_limit: None,
         version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },
     };
     Host::new(settings, timers, budget_bytes / 16, note, view, shared)

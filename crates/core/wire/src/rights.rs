@@ -73,6 +73,9 @@ fn rank_of(message: &Message) -> Rank {
         // What these hold is checked once it is unpacked.
         MessageBatch(_) | Piece(_) => Rank::ReadOnly,
         ForceRoot(..) | GiveUp(_) | Keys(_) | AskSearch(..) => Rank::Operator,
+        // They have the node read and write files.
+        Jobs { .. } => Rank::Operator,
+        JobReport(_) => Rank::Node,
         FromHome(..) | FromRoot(_) | Leads(..) | NotLeader(..) | Status(_) | PieceReceipt(_) => Rank::Node,
         Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) | Search(..) => Rank::Node,
         ColdPages(_) | Stolen(_) => Rank::Node,
@@ -105,7 +108,7 @@ fn rank_at_root(request: &RootRequest) -> Rank {
     match request {
         Join { purpose, .. } => match purpose {
             Purpose::Backup => Rank::ReadOnly,
-            Purpose::Program => Rank::Program,
+            Purpose::Program | Purpose::RestoreWorker => Rank::Program,
             Purpose::Restore { .. } => Rank::Operator,
         },
         AskStamp { .. } | Beat(_) | Leave(_) | Prove { .. } | SkipEpochs { .. } => Rank::ReadOnly,

@@ -3,11 +3,15 @@
 //! [`take`] drives a [`Copier`] through as many read-only sections as it needs, while another thread writes the
 //! file. With luck the first lasts to the end. But the homes keep old versions for a reader only while they
 //! fit their memory budget, and a replica that has restarted has none; then further passes catch up on what has changed.
+//!
+//! For large spaces the nodes do the same side by side, into a [`folder`].
 
 mod file;
+pub mod folder;
 mod restore;
 mod spool;
 mod stage;
+mod trickle;
 mod writers;
 
 use std::io::{self, Write};
@@ -25,6 +29,7 @@ use self::file::Writer;
 pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
 use self::spool::Spool;
+pub use self::trickle::Trickle;
 use crate::heap::books::Books;
 use crate::heap::survey::Walk;
 use crate::heap::{Merger, Paper, Transcript};
@@ -52,8 +57,8 @@ pub enum BackupError {
     File(#[from] io::Error),
     /// Pass after pass, the copy came no closer to the space's present state.
     #[error(
-        "programs change the space faster than this machine can copy the changes. Use a quicker disk or link, try at a \
-         quieter time, or start the nodes with a larger --memory-budget"
+        "programs change the space faster than this machine can copy the changes. Have the nodes back up into a \
+         folder, with --to"
     )]
     Outrun,
     /// The file's format was chosen at level 2, and cannot hold what level 3 adds.
@@ -86,6 +91,12 @@ pub enum BackupError {
     /// The restore's epoch has been fenced, so it can write no more.
     #[error("this restore has lost its turn: it was silent for too long, or another has begun")]
     LostTurn,
+    /// A file of a folder of backups is missing or fails a check; the text says which.
+    #[error("{path} {1}. Use another copy of it, or a point that does not need it", path = .0.display())]
+    DamagedPart(std::path::PathBuf, &'static str),
+    /// A folder cannot be used, or the nodes could not do their work in it; the text says why.
+    #[error("{0}")]
+    Folder(String),
 }
 
 /// Told the bytes done, and the bytes in all.
@@ -151,6 +162,14 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
     if space.begin_async().era() != era {
         return Err(BackupError::Upgraded);
     }
+    write_books(writer, transcript)
+}
+
+/// Ends the file with the blocks and the roots.
+fn write_books(
+    mut writer: Writer<impl Write>,
+    mut transcript: Transcript<Spool>,
+) -> Result<Summary, BackupError> {
     let mut merger = Merger::default();
     let mut walk = Walk::new(transcript.books);
     while let Some(blocks) = block_on(walk.next(&mut transcript))? {

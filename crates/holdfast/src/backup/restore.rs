@@ -10,13 +10,13 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use holdfast_wire::space::{Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
+use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
 use rustc_hash::FxHashMap;
 
 use super::file::{self, Pages, Part};
-use super::stage::{Stage, WRITTEN};
+use super::stage::Stage;
 use super::{BackupError, Progress, Summary, copy, writers};
 use crate::heap::books::{Books, Era};
 use crate::heap::{Roots, Scribe, Sheets};
@@ -49,7 +49,10 @@ pub struct Restore {
 impl Backup {
     /// Reads the whole file and verifies it. It needs no cluster.
     pub fn check(path: &Path, progress: Progress<'_>) -> Result<Backup, BackupError> {
-        let file = File::open(path)?;
+        Backup::read(File::open(path)?, progress)
+    }
+
+    pub(super) fn read(file: File, progress: Progress<'_>) -> Result<Backup, BackupError> {
         let file_bytes = file.metadata()?.len();
         let mut done = 0;
         let mut data_end = 0;
@@ -98,7 +101,7 @@ impl Backup {
 
 /// A restore's one epoch. While it lasts, nobody else is attached.
 pub struct Turn {
-    space: Space,
+    pub(super) space: Space,
     epoch: Epoch,
 }
 
@@ -128,7 +131,7 @@ impl Turn {
     }
 }
 
-fn explain(error: BackupError) -> BackupError {
+pub(super) fn explain(error: BackupError) -> BackupError {
     match error {
         BackupError::Cluster(Error::Fenced) => BackupError::LostTurn,
         other => other,
@@ -147,18 +150,18 @@ impl Restore {
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
     pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
         self.check_level(turn)?;
-        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
+        let filled =
+            Stage::begin(&turn.space, turn.epoch).and_then(|stage| self.fill(&turn.space, stage, progress));
+        filled.map_err(explain)
     }
 
-    fn fill(self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<(), BackupError> {
-        // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
-        space.run(|section| {
-            if Stage::read(section)?.epoch == stage.epoch {
-                return Err(BackupError::LostTurn);
-            }
-            section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
-            Ok(stage.write(section)?)
-        })?;
+    /// Writes the file over what the space holds, and ends the last stage.
+    pub(super) fn fill(
+        self,
+        space: &Space,
+        mut stage: Stage,
+        progress: Progress<'_>,
+    ) -> Result<(), BackupError> {
         let Restore { backup, mut scribe } = self;
         let done = AtomicU64::new(0);
         let all = backup.summary.data_bytes + backup.summary.changed_bytes;
@@ -178,7 +181,7 @@ impl Restore {
             progress(all.min(done.fetch_add(bytes, Relaxed) + bytes), all);
             Ok(())
         };
-        writers::run(space.timeout(), &space.0.layout.timing, put, |writers| {
+        writers::run(writers::WRITERS, space.timeout(), &space.0.layout.timing, put, |writers| {
             let mut send = |mut pages: Pages| {
                 let next = Stage { pass: pages.pass.into(), ..stage };
                 if next != stage {
@@ -219,7 +222,7 @@ impl Restore {
             }
             sections_of(scribe.last_pages()?).into_iter().try_for_each(send)
         })?;
-        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section))
+        stage.end(space)
     }
 }
 

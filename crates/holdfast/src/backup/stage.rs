@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 
 use holdfast_wire::Epoch;
+use holdfast_wire::space::{OFFSET_LIMIT, PAGE_BYTES};
 
 use super::BackupError;
 use crate::heap::books::Books;
@@ -25,9 +26,27 @@ pub struct Stage {
 }
 
 /// The [`Stage::pass`] of a restore that has written everything.
-pub const WRITTEN: u64 = u64::MAX;
+const WRITTEN: u64 = u64::MAX;
 
 impl Stage {
+    /// Zeroes the space: an earlier restore may have read other bytes, if its file was overwritten after it was checked.
+    pub fn begin(space: &Space, epoch: Epoch) -> Result<Stage, BackupError> {
+        let stage = Stage { epoch, pass: 0 };
+        space.run(|section| {
+            if Stage::read(section)?.epoch == epoch {
+                return Err(BackupError::LostTurn);
+            }
+            section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE_BYTES as u64)?;
+            Ok(stage.write(section)?)
+        })?;
+        Ok(stage)
+    }
+
+    /// No section of the restore commits after this one.
+    pub fn end(self, space: &Space) -> Result<(), BackupError> {
+        self.run(space, |section| Stage { pass: WRITTEN, ..self }.write(section))
+    }
+
     pub fn read(section: &mut Section) -> Result<Stage, Error> {
         let note = place_of_note(section);
         let mut words = [[0; 8]; 2];

@@ -10,10 +10,8 @@ use holdfast_client::Window;
 use super::BackupError;
 use crate::lock::lock;
 
-/// The most sections under way at once, each of up to a MiB.
-const WRITERS: usize = 48;
-/// With one more section, which waits for a writer.
-const MOST_BYTES_UNDER_WAY: usize = (WRITERS + 1) << 20;
+/// The most sections under way at once, each of up to a MiB, if one process writes to all homes.
+pub const WRITERS: usize = 48;
 /// A leader sends each section on to its followers, and its heartbeats wait behind that.
 const LEAST_BYTES_UNDER_WAY: usize = 16 << 10;
 const QUICKEST_PER_TIMEOUT: u32 = 10;
@@ -33,12 +31,14 @@ pub struct Writers<J> {
     window: Window,
     timeout: Duration,
     quickest: Duration,
+    threads: usize,
     under_way: usize,
     bytes_under_way: usize,
 }
 
 /// Has `write` do each job that `feed` sends, and returns when all are done or one has failed.
 pub fn run<J: Send>(
+    threads: usize,
     timeout: Duration,
     timing: &holdfast_wire::layout::Timing,
     write: impl Fn(J) -> Outcome + Sync,
@@ -47,10 +47,19 @@ pub fn run<J: Send>(
     let ((jobs, unwritten), (written, results)) = (channel::<(J, Load)>(), channel());
     let unwritten = Mutex::new(unwritten);
     thread::scope(|scope| {
-        let window = Window::new(MOST_BYTES_UNDER_WAY, timing).down_to(LEAST_BYTES_UNDER_WAY);
-        let mut writers =
-            Writers { jobs, results, window, timeout, quickest: timeout, under_way: 0, bytes_under_way: 0 };
-        for _ in 0..WRITERS {
+        // One more section waits for a writer.
+        let window = Window::new((threads + 1) << 20, timing).down_to(LEAST_BYTES_UNDER_WAY);
+        let mut writers = Writers {
+            jobs,
+            results,
+            window,
+            timeout,
+            quickest: timeout,
+            threads,
+            under_way: 0,
+            bytes_under_way: 0,
+        };
+        for _ in 0..threads {
             thread::Builder::new().spawn_scoped(scope, || {
                 std::iter::from_fn(|| lock(&unwritten).recv().ok()).try_for_each(|(job, load)| {
                     let began = Instant::now();
@@ -71,7 +80,7 @@ impl<J> Writers<J> {
 
     /// Waits for room, and starts a job that writes so many bytes.
     pub fn send(&mut self, job: J, own_bytes: usize) -> Outcome {
-        while self.under_way > WRITERS
+        while self.under_way > self.threads
             || (self.under_way > 0 && self.bytes_under_way + own_bytes > self.window.bytes())
         {
             self.await_one()?;

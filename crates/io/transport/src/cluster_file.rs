@@ -348,6 +348,13 @@ impl ClusterFile {
         })
     }
 
+    /// What [`ClusterFile::save`] writes, with its secrets.
+    pub fn to_text(&self) -> io::Result<String> {
+        let version = if self.grant.is_some() || self.is_rotating() { FILE_VERSION } else { PLAIN_VERSION };
+        let sealed = ClusterFile { version, added_seal: self.seal_of_added(), ..self.clone() };
+        Ok(self.heading() + &toml::to_string(&sealed).map_err(io::Error::other)?)
+    }
+
     fn replace(
         &self,
         path: &Path,
@@ -355,12 +362,10 @@ impl ClusterFile {
     ) -> Result<(), ClusterFileError> {
         let mut draft = path.as_os_str().to_owned();
         draft.push(format!(".{}.tmp", process::id()));
-        let version = if self.grant.is_some() || self.is_rotating() { FILE_VERSION } else { PLAIN_VERSION };
-        let sealed = ClusterFile { version, added_seal: self.seal_of_added(), ..self.clone() };
         let write = || {
-            let text = toml::to_string(&sealed).map_err(io::Error::other)?;
+            let text = self.to_text()?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-            file.write_all((self.heading() + &text).as_bytes())?;
+            file.write_all(text.as_bytes())?;
             set_readers(&file)?;
             file.sync_all()?;
             fs::rename(&draft, path)?;

@@ -202,3 +202,17 @@ fn a_cluster_that_serves_with_half_of_its_nodes_is_saved() {
     assert!(run.0.wait().unwrap().success());
     assert_eq!(count_in_run(folder, "--disks others", 0), 1);
 }
+
+#[test]
+fn a_large_space_is_saved_by_the_nodes_into_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut run, file) = start(folder, "");
+    let block = crate::backup_folders::fill(&Space::attach(file).unwrap(), 80);
+    assert!(run.0.wait().unwrap().success() && folder.join("state/run-1.backup/point-1").exists());
+
+    let (mut run, file) = start(folder, "--space 16GiB");
+    crate::backup_folders::assert_filled(&Space::attach(file).unwrap(), block, 80);
+    assert!(run.0.wait().unwrap().success() && !folder.join("state/run-1.backup").exists());
+    succeeds(folder, "restore --from state/run-2.backup --check");
+}

@@ -4,8 +4,10 @@
 //! the one before began. When a try fails, the next carries on with the same pass, which is then *mixed*. After a pass
 //! every line is at least as new as the pass's first stamp. So after one that is not mixed, every line has either
 //! been fetched at its stamp or has not changed since it was fetched: the copy is exact.
+//!
+//! A backup into a folder has a copier for each **stripe** and pass. A stripe is the runs that one home was given at the start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -70,6 +72,10 @@ pub struct Copier {
     /// Every page that was ever listed.
     listed: PageSet,
     pass: Option<Pass>,
+    /// The only stripe that it copies.
+    stripe: Option<HomeId>,
+    /// By slot: the last listing may lack pages that were zeroed.
+    is_vague: Vec<bool>,
 }
 
 struct Pass {
@@ -83,7 +89,26 @@ impl Copier {
     /// It asks for up to `round_bytes` at once, over all homes, and never gets much more than twice what it has asked for.
     pub fn new(round_bytes: usize, timing: &holdfast_wire::layout::Timing) -> Copier {
         let window = Window::new(round_bytes, timing);
-        Copier { window, passes_ended: 0, since: Time::ZERO, listed: PageSet::new(), pass: None }
+        let (listed, is_vague) = Default::default();
+        Copier { window, passes_ended: 0, since: Time::ZERO, listed, pass: None, stripe: None, is_vague }
+    }
+
+    /// A new one, for one pass over a stripe of which there is a copy that is at least as new as `since`. Each step's pages
+    /// come after those of the last. After the first step, see [`Copier::may_miss_zeroed_pages`].
+    pub fn of_stripe(self, stripe: HomeId, since: Time) -> Copier {
+        Copier { stripe: Some(stripe), since, ..self }
+    }
+
+    /// Whether some home has forgotten which pages were zeroed. The earlier copy's pages must then be [revisited](Copier::revisit).
+    pub fn may_miss_zeroed_pages(&self) -> bool {
+        self.is_vague.contains(&true)
+    }
+
+    /// Takes pages of the earlier copy, before the second step. Those that may have been zeroed unlisted join the pass.
+    pub fn revisit(&mut self, pages: impl Iterator<Item = PageNo>) {
+        let Some(pass) = &mut self.pass else { return };
+        pass.ahead.extend(pages.filter(|&page| self.is_vague[slot_of(page, self.is_vague.len()) as usize]));
+        pass.pages = pass.ahead.len() as usize;
     }
 
     /// A new one, for a cluster of so many nodes that has cells.
@@ -134,7 +159,9 @@ impl Copier {
         pass.is_mixed |= period.stamp != pass.stamp;
         if !pass.ahead.is_empty() {
             let began = attempt.port.now();
-            let fetched = attempt.scan(helpers, &mut pass.ahead, period, self.window.bytes()).await;
+            let is_in_order = self.stripe.is_some();
+            let fetched =
+                attempt.scan(helpers, &mut pass.ahead, period, self.window.bytes(), is_in_order).await;
             let used_bytes = fetched.as_ref().map_or(0, |&(_, used_bytes)| used_bytes);
             let took = attempt.port.now().saturating_sub(began);
             self.window.note_step(used_bytes, took, attempt.port.timeout());
@@ -154,8 +181,15 @@ impl Copier {
             (attempt.this.slot_map.serials.len() as HomeId, attempt.this.slot_map.slots.len());
         let (mut is_vague, mut changed) = (vec![None; slot_count], PageSet::new());
         let mut slots_of = vec![None; homes as usize];
+        let is_wanted =
+            |slot_or_run: u64| self.stripe.is_none_or(|it| slot_or_run % u64::from(homes) == it.into());
+        let holders = (0..).zip(&attempt.this.slot_map.slots).filter(|&(slot, _)| is_wanted(slot));
+        let asked = match self.stripe {
+            Some(_) => BTreeSet::from_iter(holders.map(|(_, &home)| home)),
+            None => BTreeSet::from_iter(0..homes),
+        };
         let mut questions =
-            Vec::from_iter((0..homes).map(|home| Question::new(home, Query::List(period, 0))));
+            Vec::from_iter(asked.into_iter().map(|home| Question::new(home, Query::List(period, 0))));
         while !questions.is_empty() {
             attempt.begin_call()?;
             for Question { home, answer, .. } in attempt.ask(std::mem::take(&mut questions)).await? {
@@ -171,20 +205,18 @@ impl Copier {
                     *is_vague.get_mut(slot as usize).ok_or(GARBLED)?.get_or_insert(false) |=
                         vague.contains(&slot);
                 }
-                for (run, pages) in runs {
+                for (run, pages) in runs.into_iter().filter(|&(run, _)| is_wanted(run)) {
                     changed.extend(each_line(pages.into()).map(|nth| run * PAGES_PER_RUN + nth as u64));
                 }
                 questions.extend(next.map(|from| Question::new(home, Query::List(period, from))));
             }
         }
         // A slot that is in mid-move is in nobody's list.
-        if is_vague.contains(&None) {
-            return Err(Failure::Conflict(None));
-        }
-        if is_vague.contains(&Some(true)) {
-            changed.extend(
-                self.listed.iter().filter(|&page| is_vague[slot_of(page, slot_count) as usize] == Some(true)),
-            );
+        let is_vague = (0..).zip(is_vague).map(|(slot, it)| if is_wanted(slot) { it } else { Some(false) });
+        self.is_vague = Option::from_iter(is_vague).ok_or(Failure::Conflict(None))?;
+        if self.may_miss_zeroed_pages() {
+            changed
+                .extend(self.listed.iter().filter(|&page| self.is_vague[slot_of(page, slot_count) as usize]));
         }
         self.listed |= &changed;
         Ok(changed)
@@ -202,8 +234,10 @@ impl<P: Port> Try<P> {
         ahead: &mut PageSet,
         period: Period,
         round_bytes: usize,
+        is_in_order: bool,
     ) -> Result<(Vec<Changes>, usize), Failure> {
-        let page_bytes = if period.since == Time::ZERO { PAGE_BYTES } else { GUESSED_CHANGE_BYTES };
+        let page_bytes =
+            if period.since == Time::ZERO || is_in_order { PAGE_BYTES } else { GUESSED_CHANGE_BYTES };
         let count = (ahead.len() as usize).min(round_bytes.div_ceil(page_bytes));
         let mut by_home = BTreeMap::<HomeId, Vec<PageNo>>::new();
         for page in ahead.iter().take(count) {
@@ -215,7 +249,9 @@ impl<P: Port> Try<P> {
                 pages.chunks(MAX_ANSWER_BYTES / page_bytes).map(move |it| (home, it))
             })
         };
-        let max_bytes = MAX_ANSWER_BYTES.min(2 * round_bytes / parts().count()) as u32;
+        // A page that was left out would come after later ones.
+        let share_bytes = if is_in_order { usize::MAX } else { 2 * round_bytes / parts().count() };
+        let max_bytes = MAX_ANSWER_BYTES.min(share_bytes) as u32;
         let scan = |(home, pages): (HomeId, &[PageNo])| {
             Question::new(home, Query::Scan { period, pages: pages.to_vec(), max_bytes })
         };

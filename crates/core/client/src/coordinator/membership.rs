@@ -441,6 +441,8 @@ impl Membership {
         // Waiting for an epoch is of no use to a program until a restore has ended, nor to a restore once it is refused.
         self.shared.set_shut_out(match self.purpose {
             Purpose::Program | Purpose::Backup => view.restoring.is_some(),
+            // Its view may not have the restore yet.
+            Purpose::RestoreWorker => false,
             restore => self.epoch.is_none() && !view.admits(restore),
         });
     }

@@ -107,6 +107,15 @@ pub enum Message {
     ColdPages(u64),
     /// From level 3. Between two nodes, once a second: the host has lately taken this percentage of the sender's machine's time.
     Stolen(u8),
+    /// From level 3. From `holdfast backup` or `restore`, to any node. Answered by `JobReport`.
+    Jobs {
+        /// For the node's backup worker. The node does not look inside.
+        order: bytes::Bytes,
+        /// For a short while, programs may change only so much in each home that the node leads.
+        write_bytes_per_s: Option<u64>,
+    },
+    /// From level 3. What the worker has answered.
+    JobReport(bytes::Bytes),
 }
 
 impl Message {

@@ -12,12 +12,16 @@
 //!
 //! Steps 3 and 5 take effect only while its epoch is live. No other step clears the mark, so a restore that gives up, or
 //! that wakes after its fence, can neither write nor open the cluster.
+//!
+//! A restore from a folder has workers in step 4, with epochs of their own. No fence stops those: each of their sections validates the
+//! restore's note in the space, which step 4 writes first and changes last.
 
 use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 
 use super::{ComputeView, View};
 use crate::ids::Epoch;
+use crate::levels::Level;
 use crate::note::RestoreMark;
 
 /// What a compute node joins for.
@@ -33,6 +37,8 @@ pub enum Purpose {
     },
     /// As a backup, or another program that only reads. It leaves no outcomes, so it needs no room for them.
     Backup,
+    /// From level 3. To write a share of the backup that is being restored.
+    RestoreWorker,
 }
 
 impl Purpose {
@@ -67,6 +73,11 @@ impl View {
             Purpose::Program if self.closed_at.is_some() => false,
             Purpose::Program | Purpose::Backup => {
                 self.restoring.is_none() && !self.computes.contains_key(&self.restorer)
+            }
+            Purpose::RestoreWorker => {
+                self.level.required >= Level::THIRD
+                    && self.restoring.is_some()
+                    && self.is_restorer(self.restorer)
             }
             Purpose::Restore { .. } if planted(Bug::RestoreRejoins) => true,
             Purpose::Restore { after } => after == self.restorer && self.computes.is_empty(),

@@ -90,6 +90,8 @@ pub(super) struct Growth {
     first_in_line: Option<(TryKey, Age, bool)>,
     /// While writers are held back: the bytes that they may still change, and as of when.
     credit: (u64, Now),
+    /// Under a backup's limit: the writes so far have used it up until then.
+    limit_used_until: Now,
     /// The new pages of the last try that did not fit, and when it was refused.
     refused: Option<(u64, Now)>,
     /// How many pages the home held when it last refused a try for want of room.
@@ -107,6 +109,7 @@ impl Growth {
             doubt: Doubt::default(),
             first_in_line: None,
             credit: (0, Now::ZERO),
+            limit_used_until: Now::ZERO,
             refused: None,
             held_at_refusal: 0,
         }
@@ -159,6 +162,21 @@ impl Growth {
         rest.inspect(|&rest_bytes| self.credit = (rest_bytes, now)).is_some()
     }
 
+    /// Whether a try may go on under a backup's limit. A try of any size may, and the next ones then wait for longer.
+    #[inline]
+    fn keeps_to_limit(&mut self, bytes: u64, cx: &Host) -> bool {
+        let now = cx.clock.now;
+        let Some((bytes_per_s, _)) = cx.shared.write_limit.filter(|&(_, until)| now < until) else {
+            return true;
+        };
+        let may_go_on = self.limit_used_until <= now + cx.timers.retry || bytes == 0;
+        if may_go_on {
+            let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s.get() as f64);
+            self.limit_used_until = self.limit_used_until.max(now) + cost;
+        }
+        may_go_on
+    }
+
     /// Reserves room for a try that is about to get a yes, and is `bytes` long. A try that need only wait is told to try again.
     pub fn admit_try(
         &mut self,
@@ -184,6 +202,7 @@ impl Growth {
             _ if !self.take_credit(appetite.patch_bytes, leadership, cx.clock.now) => {
                 return Err(Refusal::Stale);
             }
+            _ if !self.keeps_to_limit(appetite.patch_bytes, cx) => return Err(Refusal::Stale),
             // A program that has just freed memory counts on having it.
             true => self
                 .take(appetite.new_pages, bytes, Some(prepare), self.claim(tries, pages), leadership, cx)

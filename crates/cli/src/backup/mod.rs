@@ -1,18 +1,19 @@
 //! `holdfast backup` and `holdfast restore`.
 
+pub mod folder;
+
 use std::fs::File;
-use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, bail, ensure};
 use bytesize::ByteSize;
-use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
+use holdfast::backup::{self, Backup, BackupError, Summary, Trickle, Turn};
 use holdfast_admin::{Answer, Operator, Status, Survey, Surveyor};
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{NodeId, View};
-use rustix::fs::{Advice, FlockOperation, fadvise, flock};
+use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -20,10 +21,11 @@ use crate::destination;
 use crate::options::ClusterOption;
 use crate::progress::{READY_TIMEOUT, meter};
 
-const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A program that has just ended may be in the view for this long.
 const LEAVING_TIME: Duration = Duration::from_millis(4_250);
+/// The workers of a restore that was killed wait 10 s for it.
+const WORKERS_LEAVING_TIME: Duration = Duration::from_secs(20);
 /// Another backup holds its lock only for a rename.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last attempt begins before this, and ends within a minute.
@@ -33,18 +35,25 @@ const SALVAGED: &str =
     "SALVAGED: it may lack commits, hold parts of sections, and hold tries that had failed";
 const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast status` says RESTORING)";
 
-/// Copy the whole space, as of one moment, into a file, while programs go on
+/// Copy the whole space, as of one moment, into a file or a folder, while programs go on
 ///
 /// Under heavy writes, or if a restarted replica comes to lead, it makes further passes over what has changed meanwhile,
-/// until one is short enough to be read at a single moment. Programs are never held up.
+/// until one is short enough to be read at a single moment. With --out it then gives up if programs are faster, and with
+/// --to it slows their writes down until it has ended.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast backup --cluster cluster.toml --out monday.backup")]
+#[command(after_help = "Examples:
+  holdfast backup --cluster cluster.toml --out monday.backup
+  holdfast backup --cluster cluster.toml --to /shared/backups")]
 pub struct BackupArgs {
     #[command(flatten)]
     cluster: ClusterOption,
     /// The file. It appears, or replaces an older backup, only when it is whole and on the disk. No other file is replaced
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "to")]
+    out: Option<PathBuf>,
+    /// A folder that the nodes share, for large spaces. They write side by side. Each backup adds a point to it, with only what
+    /// has changed since the last. It takes the operator's file
+    #[arg(long, value_name = "FOLDER", conflicts_with = "out")]
+    to: Option<PathBuf>,
 }
 
 /// Put a backup into an empty cluster, of any number of nodes and homes
@@ -53,14 +62,19 @@ pub struct BackupArgs {
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   holdfast restore --cluster new.toml --from monday.backup
+  holdfast restore --cluster new.toml --from /shared/backups --point 3
   holdfast restore --from monday.backup --check
   holdfast restore --cluster new.toml --from salvaged.backup --accept-loss")]
 pub struct RestoreArgs {
     #[command(flatten)]
     cluster: ClusterOption,
-    #[arg(long, value_name = "FILE")]
+    /// A backup's file, or a folder of backups that the nodes share
+    #[arg(long, value_name = "PATH")]
     from: PathBuf,
-    /// Only check the file, and say how large a space it needs
+    /// Which of the folder's backups [default: the latest]
+    #[arg(long, value_name = "NUMBER")]
+    point: Option<u32>,
+    /// Only check the backup, and say how large a space it needs
     #[arg(long)]
     check: bool,
     // Off by default. It admits a salvaged backup; there is no gain to measure. It is off because such a backup may hold
@@ -86,19 +100,26 @@ fn describe(summary: Summary) -> String {
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
-    let out = args.out.display();
-    let path = destination::resolve(&args.out)?;
+    match (&args.out, &args.to) {
+        (Some(file), _) => write_file(&args.cluster, file),
+        (None, to) => folder::backup(&args.cluster, to.as_ref().expect("one of the two is required")),
+    }
+}
+
+fn write_file(cluster: &ClusterOption, file: &Path) -> anyhow::Result<()> {
+    let out = file.display();
+    let path = destination::resolve(file)?;
     let replaced = version_of(&path);
     if replaced.is_some() {
         let is_ours = backup::may_replace(&path).with_context(|| format!("cannot read {out}"))?;
         ensure!(is_ours, "{out} exists and is not a backup, so it is left alone. Give --out another name");
         // The older backup may be the better one.
         ensure!(
-            !args.cluster.load()?.salvage,
+            !cluster.load()?.salvage,
             "{out} exists, and a salvage replaces no file. Give --out another name"
         );
     }
-    let space = attach(&args.cluster)?;
+    let space = attach(cluster)?;
     let began = Instant::now();
     let folder = destination::folder_of(&path);
     let cannot_write = || format!("cannot write {out}");
@@ -106,7 +127,7 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let draft = draft.with_context(cannot_write)?;
     // The system's temporary folder may be small, or in memory.
     _ = tempfile::env::override_temp_dir(folder);
-    let trickle = Trickle { file: draft.as_file(), unflushed_bytes: 0 };
+    let trickle = Trickle::new(draft.as_file());
     let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;
     publish(draft, &path, folder, replaced).with_context(cannot_write)?;
@@ -179,32 +200,15 @@ fn lock_for_replacing(path: &Path) -> Option<File> {
     Some(file)
 }
 
-/// Flushes as it goes. One flush of gigabytes at the end would stall any node that has the same disk.
-///
-/// It drops what it has flushed from the page cache: on a virtual machine, taking fresh memory can cost more than the disk.
-struct Trickle<'a> {
-    file: &'a File,
-    unflushed_bytes: usize,
-}
-
-impl Write for Trickle<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.unflushed_bytes >= MAX_UNFLUSHED_BYTES {
-            self.flush()?;
-        }
-        self.file.write(bytes).inspect(|count| self.unflushed_bytes += count)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.unflushed_bytes = 0;
-        self.file.sync_data()?;
-        _ = fadvise(self.file, 0, None, Advice::DontNeed);
-        Ok(())
-    }
-}
-
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    if args.from.is_dir() {
+        return folder::restore(&args);
+    }
     let from = args.from.display();
+    ensure!(
+        args.point.is_none(),
+        "{from} is not a folder of backups, so it has no points. Leave --point out"
+    );
     let began = Instant::now();
     let cannot_restore = || format!("cannot restore {from}");
     let backup = Backup::check(&args.from, &meter("checked")).with_context(cannot_restore)?;
@@ -217,8 +221,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         args.accept_loss || !summary.is_salvaged,
         "nothing was changed. {from} is {SALVAGED}. To restore it and bear that loss, add --accept-loss"
     );
-    let file = args.cluster.load()?;
-    ensure!(!file.salvage, "that file is a salvage's. Restore into a new cluster, from `holdfast init`");
+    let file = load_target(&args.cluster)?;
     let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
     let turn =
@@ -228,6 +231,12 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+}
+
+fn load_target(cluster: &ClusterOption) -> anyhow::Result<holdfast_transport::ClusterFile> {
+    let file = cluster.load()?;
+    ensure!(!file.salvage, "that file is a salvage's. Restore into a new cluster, from `holdfast init`");
+    Ok(file)
 }
 
 /// Whether the cluster holds part of this backup. It is an error if it holds part of another.
@@ -283,6 +292,13 @@ fn take_turn(
                     holdfast_cli::say!("Waiting for another restore to end: {}", other.name);
                     is_waiting = true;
                 }
+            }
+            Some((_, worker)) if view.restoring.is_some() => {
+                ensure!(
+                    began.elapsed() < timeout + WORKERS_LEAVING_TIME,
+                    "a worker of another restore is running: {}",
+                    worker.name
+                );
             }
             Some((_, other)) => {
                 ensure!(

@@ -1,0 +1,148 @@
+//! `holdfast backup --to` and `holdfast restore` from a folder, and the worker that a node runs for them.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::mpsc::sync_channel;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use holdfast::backup::folder::{self, Nodes, Point, Roster, Taken};
+use holdfast_admin::{Operator, Surveyor};
+use holdfast_transport::ClusterFile;
+use holdfast_wire::levels::Level;
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{NodeId, Role};
+
+use super::{RestoreArgs, UNFINISHED, attach, await_readiness, close, load_target, open, take_turn};
+use crate::options::ClusterOption;
+use crate::progress::meter;
+
+/// Run by a node: do the jobs of backups and restores that come on the standard input
+#[derive(clap::Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    cluster: ClusterOption,
+}
+
+pub fn work(args: WorkerArgs) -> anyhow::Result<()> {
+    let (arrived, orders) = sync_channel(0);
+    std::thread::spawn(move || {
+        io::stdin()
+            .lines()
+            .map_while(|line| hex::decode(line.ok()?).ok())
+            .try_for_each(|order| arrived.send(order))
+    });
+    folder::work(&args.cluster.path, &orders, |report| _ = writeln!(io::stdout(), "{}", hex::encode(report)));
+    Ok(())
+}
+
+struct Workers(Surveyor);
+
+impl Workers {
+    fn reach(file: &ClusterFile) -> anyhow::Result<Workers> {
+        file.require(Role::Operator)
+            .context("only the operator may have the nodes read or write a folder")?;
+        let mut surveyor = Surveyor::new(file)?;
+        let view = surveyor.reach()?.view;
+        // Nodes that have only just started know no level yet.
+        ensure!(
+            view.version == 0 || view.level.written >= Level::THIRD,
+            "folders of backups need level 3. Upgrade the nodes and run `holdfast upgrade --finish` first, or use a single file"
+        );
+        Ok(Workers(surveyor))
+    }
+}
+
+impl Nodes for Workers {
+    fn roster(&mut self) -> Roster {
+        let survey = self.0.survey();
+        let nodes = survey.view.node_ids().filter(|&node| survey.view.duty(node) != Duty::Removed);
+        Roster {
+            nodes: nodes.map(|node| (node, survey.status_of(node).is_some())).collect(),
+            leaders: survey.view.homes.iter().map(|home| home.leader.map(|(node, _)| node)).collect(),
+            ordered_at: survey.view.ordered_at,
+        }
+    }
+
+    fn exchange(
+        &mut self,
+        orders: Vec<(NodeId, Vec<u8>)>,
+        write_bytes_per_s: Option<u64>,
+        wait: Duration,
+    ) -> Vec<(NodeId, Vec<u8>)> {
+        self.0.exchange_jobs(orders, write_bytes_per_s, wait)
+    }
+
+    fn warn(&mut self, text: &str) {
+        holdfast_cli::say!("{text}");
+    }
+}
+
+fn describe(point: &Point) -> String {
+    let age = Duration::from_secs(point.taken_at().elapsed().unwrap_or_default().as_secs());
+    format!("{}, taken {age:?} ago, checksum {:016x}", ByteSize(point.len_bytes()), point.checksum())
+}
+
+pub fn backup(cluster: &ClusterOption, to: &Path) -> anyhow::Result<()> {
+    let (file, name) = (cluster.load()?, to.display());
+    ensure!(!file.salvage, "a salvage is backed up into a single file. Use --out");
+    ensure!(to.is_dir() || !to.exists(), "{name} is not a folder. For a single file, use --out");
+    let space = attach(cluster)?;
+    let (mut workers, began) = (Workers::reach(&file)?, Instant::now());
+    let taken = folder::take(&space, &mut workers, to, &meter("copied"));
+    let Taken { point, base, added_bytes, passes, has_limited_writes } =
+        taken.with_context(|| format!("cannot back up into {name}"))?;
+    let what = base.map_or("a whole copy".into(), |base| format!("the changes since point {base}"));
+    let passes = if passes > 1 { format!(", in {passes} passes") } else { String::new() };
+    let limit = if has_limited_writes { " Programs' writes were slowed down towards the end." } else { "" };
+    crate::print(&format!(
+        "Wrote point {} of {name} in {:.1?}: {what}, {}{passes}, checksum {:016x}.{limit}\n",
+        point.number(),
+        began.elapsed(),
+        ByteSize(added_bytes),
+        point.checksum()
+    ))
+}
+
+pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
+    let (from, began) = (args.from.display(), Instant::now());
+    let cannot_restore = || format!("cannot restore {from}");
+    let point = Point::open(&args.from, args.point).with_context(cannot_restore)?;
+    let (number, checksum) = (point.number(), point.checksum());
+    if args.check {
+        point.check(&meter("checked")).with_context(cannot_restore)?;
+        return crate::print(&format!(
+            "Point {number} of {from} is whole: {}. Its cluster had --homes {} --space {}.\n",
+            describe(&point),
+            point.homes(),
+            point.space_bytes()
+        ));
+    }
+    let file = load_target(&args.cluster)?;
+    let mut operator = Operator::new(&file)?;
+    await_readiness(&mut operator, checksum)?;
+    let mut workers = Workers::reach(&file)?;
+    // The system's temporary folder may be small, or in memory.
+    if tempfile::tempfile_in(&args.from).is_ok() {
+        _ = tempfile::env::override_temp_dir(&args.from);
+    }
+    let restore = point.fit(&file.layout, &mut workers, &meter("checked")).with_context(cannot_restore)?;
+    let granted = file.grant(&[Role::Program])?;
+    let grant = granted.to_text()?.into_bytes();
+    let turn = take_turn(&mut operator, &args.cluster.path, checksum, file.layout.timing.fence() * 3)?;
+    close(&mut operator, &turn, checksum)?;
+    let written = restore.write(&turn, &mut workers, grant, &meter("restored"));
+    let opened = written.map_err(anyhow::Error::from).and_then(|()| open(&mut operator, &turn));
+    let keys = BTreeSet::from_iter(granted.keys().iter().map(|key| key.id));
+    if let Err(error) = workers.0.revoke(&keys) {
+        holdfast_cli::say!("The key {} of the nodes' workers is not revoked: {error}", granted.keys()[0].id);
+    }
+    opened.context(UNFINISHED)?;
+    crate::print(&format!(
+        "Restored point {number} of {from} in {:.1?}: {}.\n",
+        began.elapsed(),
+        describe(&point)
+    ))
+}

@@ -1,0 +1,262 @@
+//! Dealing jobs out to the nodes' workers, and seeing them done whichever nodes fail.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use holdfast_wire::NodeId;
+use holdfast_wire::message::decode;
+
+use super::jobs::{Job, Order, Outcome, Report, State, to_bytes};
+use crate::backup::{BackupError, Progress};
+
+const JOBS_PER_NODE: usize = 4;
+const ASK_INTERVAL: Duration = Duration::from_millis(15);
+const ASK_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
+/// A node that is silent for so long loses its jobs. It gets others once it answers.
+const SILENCE: Duration = Duration::from_secs(5);
+/// One whose job stands still for so long, as when its mount hangs, gets no more. A worker that cannot reach the cluster says so sooner.
+const STANDSTILL: Duration = Duration::from_secs(90);
+/// A longer step is taken for a pause of this process.
+const LONGEST_STEP: Duration = Duration::from_millis(500);
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// The way to the nodes, with the operator's key.
+pub trait Nodes {
+    /// Asks them how they are.
+    fn roster(&mut self) -> Roster;
+
+    /// Sends each its order, and the limit on writes. Returns the reports that arrive within `wait`.
+    fn exchange(
+        &mut self,
+        orders: Vec<(NodeId, Vec<u8>)>,
+        write_bytes_per_s: Option<u64>,
+        wait: Duration,
+    ) -> Vec<(NodeId, Vec<u8>)>;
+
+    /// Tells the user of a trouble that does not stop the work.
+    fn warn(&mut self, text: &str);
+}
+
+/// The nodes at one moment.
+pub struct Roster {
+    /// All that are not removed, and whether each has answered.
+    pub nodes: Vec<(NodeId, bool)>,
+    /// By home.
+    pub leaders: Vec<Option<NodeId>>,
+    /// The version of the view that has the operator's last order.
+    pub ordered_at: u64,
+}
+
+pub struct Crew<'a> {
+    nodes: &'a mut dyn Nodes,
+    session: u64,
+    folder: PathBuf,
+    pub grant: Option<Vec<u8>>,
+    /// For each home.
+    pub write_bytes_per_s: Option<u64>,
+    /// It does not count this process's pauses.
+    now: Duration,
+    /// Until when each node counts as present.
+    present_until: BTreeMap<NodeId, Duration>,
+    /// Why these get no more jobs.
+    unable: BTreeMap<NodeId, String>,
+    leaders: Vec<Option<NodeId>>,
+    last_number: u64,
+}
+
+struct Assignment {
+    node: NodeId,
+    number: u64,
+    moved_at: Duration,
+}
+
+struct Entry {
+    job: Job,
+    assignment: Option<Assignment>,
+    progress: Option<(u64, u64)>,
+    outcome: Option<Outcome>,
+}
+
+impl<'a> Crew<'a> {
+    pub fn new(nodes: &'a mut dyn Nodes, folder: &Path) -> Crew<'a> {
+        Crew {
+            nodes,
+            session: crate::chance::unshared(),
+            folder: folder.into(),
+            grant: None,
+            write_bytes_per_s: None,
+            now: Duration::ZERO,
+            present_until: BTreeMap::new(),
+            unable: BTreeMap::new(),
+            leaders: Vec::new(),
+            last_number: 0,
+        }
+    }
+
+    /// Call before each [`Crew::run`]. Returns [`Roster::ordered_at`].
+    pub fn muster(&mut self) -> u64 {
+        let Roster { nodes, leaders, ordered_at } = self.nodes.roster();
+        for (node, has_answered) in nodes {
+            let until = self.present_until.entry(node).or_insert(self.now + SILENCE);
+            if !has_answered {
+                *until = Duration::ZERO;
+            }
+        }
+        self.leaders = leaders;
+        ordered_at
+    }
+
+    /// Returns the jobs' outcomes, in their order.
+    pub fn run(
+        &mut self,
+        jobs: impl Iterator<Item = Job>,
+        progress: Progress<'_>,
+    ) -> Result<Vec<Outcome>, BackupError> {
+        let mut entries =
+            Vec::from_iter(jobs.map(|job| Entry { job, assignment: None, progress: None, outcome: None }));
+        let mut staffed_at = self.now;
+        while entries.iter().any(|it| it.outcome.is_none()) {
+            self.withdraw(&mut entries);
+            self.assign(&mut entries);
+            if entries.iter().any(|it| it.assignment.is_some()) {
+                staffed_at = self.now;
+            } else if self.unable.len() == self.present_until.len()
+                || self.now > staffed_at + crate::backup::TIMEOUT
+            {
+                return Err(self.give_up());
+            }
+            let jobs_of = |node| {
+                let assigned = entries.iter().filter_map(|it| Some((it.assignment.as_ref()?, &it.job)));
+                Some(
+                    assigned
+                        .filter(|(to, _)| to.node == node)
+                        .map(|(to, job)| (to.number, job.clone()))
+                        .collect(),
+                )
+            };
+            for (node, report) in self.ask(jobs_of) {
+                for (number, state) in report.jobs.into_iter().flatten() {
+                    let is_meant =
+                        |it: &&mut Entry| it.assignment.as_ref().is_some_and(|it| it.number == number);
+                    if let Some(entry) = entries.iter_mut().find(is_meant) {
+                        self.take_state(node, entry, state)?;
+                    }
+                }
+            }
+            // The jobs that have not begun are taken to be like the others.
+            let known =
+                Vec::from_iter(entries.iter().filter_map(|it| it.progress).filter(|&(_, all)| all > 0));
+            let [done, all] = [known.iter().map(|it| it.0).sum(), known.iter().map(|it| it.1).sum::<u64>()];
+            let unknown = entries
+                .iter()
+                .filter(|it| it.outcome.is_none())
+                .filter(|it| it.progress.is_none_or(|it| it.1 == 0));
+            progress(done, all + all / known.len().max(1) as u64 * unknown.count() as u64);
+        }
+        Ok(entries.into_iter().filter_map(|it| it.outcome).collect())
+    }
+
+    fn is_available(&self, node: NodeId) -> bool {
+        self.present_until.get(&node).is_some_and(|&until| self.now < until)
+            && !self.unable.contains_key(&node)
+    }
+
+    fn withdraw(&mut self, entries: &mut [Entry]) {
+        for entry in entries {
+            if let Some(stuck) = entry.assignment.as_ref().filter(|it| self.now > it.moved_at + STANDSTILL) {
+                self.bar(stuck.node, format!("its work has stood still for {STANDSTILL:?}"));
+            }
+            entry.assignment.take_if(|it| !self.is_available(it.node));
+        }
+    }
+
+    /// A stripe goes to the leader of its home, whose worker needs no network for it.
+    fn assign(&mut self, entries: &mut [Entry]) {
+        let available = self.present_until.keys().filter(|&&node| self.is_available(node));
+        let mut loads = BTreeMap::from_iter(available.map(|&node| (node, 0)));
+        for assignment in entries.iter().filter_map(|it| it.assignment.as_ref()) {
+            loads.entry(assignment.node).and_modify(|load| *load += 1);
+        }
+        for entry in entries.iter_mut().filter(|it| it.assignment.is_none() && it.outcome.is_none()) {
+            let leader = self.leaders.get(entry.job.stripe as usize).copied().flatten();
+            let idlest = loads.iter().min_by_key(|&(_, load)| load).map(|(&node, _)| node);
+            let has_room = |node: &NodeId| loads.get(node).is_some_and(|&load| load < JOBS_PER_NODE);
+            let Some(node) = leader.filter(has_room).or(idlest.filter(has_room)) else { return };
+            loads.entry(node).and_modify(|load| *load += 1);
+            self.last_number += 1;
+            entry.assignment = Some(Assignment { node, number: self.last_number, moved_at: self.now });
+        }
+    }
+
+    fn ask(&mut self, jobs_of: impl Fn(NodeId) -> Option<Vec<(u64, Job)>>) -> Vec<(NodeId, Report)> {
+        let order = |node| Order {
+            session: self.session,
+            folder: self.folder.clone().into(),
+            grant: self.grant.clone(),
+            jobs: jobs_of(node),
+        };
+        let orders = Vec::from_iter(self.present_until.keys().map(|&node| (node, to_bytes(&order(node)))));
+        let (began, wait) = (Instant::now(), ASK_INTERVAL + ASK_INTERVAL_PER_NODE * orders.len() as u32);
+        let reports = self.nodes.exchange(orders, self.write_bytes_per_s, wait);
+        self.now += began.elapsed().min(LONGEST_STEP);
+        let reports =
+            reports.iter().filter_map(|(node, bytes)| Some((*node, decode::<Report>(bytes).ok()?.0)));
+        let reports = Vec::from_iter(reports.filter(|(_, report)| report.session == self.session));
+        self.present_until.extend(reports.iter().map(|&(node, _)| (node, self.now + SILENCE)));
+        reports
+    }
+
+    fn take_state(&mut self, node: NodeId, entry: &mut Entry, state: State) -> Result<(), BackupError> {
+        match state {
+            State::Running { done, all } => {
+                if entry.progress.replace((done, all)) != Some((done, all))
+                    && let Some(assignment) = &mut entry.assignment
+                {
+                    assignment.moved_at = self.now;
+                }
+            }
+            State::Done(outcome) => {
+                entry.progress = entry.progress.map(|(_, all)| (all, all));
+                entry.assignment = None;
+                entry.outcome = Some(outcome);
+            }
+            State::Unable(why) => self.bar(node, why),
+            State::Failed(why) => return Err(BackupError::Folder(why)),
+        }
+        Ok(())
+    }
+
+    fn bar(&mut self, node: NodeId, why: String) {
+        if !self.unable.contains_key(&node) {
+            self.nodes.warn(&format!("Going on without node {node}: {why}"));
+            self.unable.insert(node, why);
+        }
+    }
+
+    fn give_up(&self) -> BackupError {
+        BackupError::Folder(match self.unable.first_key_value() {
+            Some((node, why)) => format!(
+                "no node can do the work. They must all see {} at that path, with the rights to use it. Node {node} says: {why}",
+                self.folder.display()
+            ),
+            None => "no node's worker answers. See `holdfast status`, and the nodes' logs".into(),
+        })
+    }
+}
+
+/// The workers leave the cluster, and the limit on writes is lifted. Both would also happen a few seconds later.
+impl Drop for Crew<'_> {
+    fn drop(&mut self) {
+        self.write_bytes_per_s = self.write_bytes_per_s.map(|_| u64::MAX);
+        let deadline = self.now + FAREWELL;
+        self.present_until.retain(|_, until| self.now < *until);
+        while !self.present_until.is_empty() && self.now < deadline {
+            for (node, report) in self.ask(|_| None) {
+                if report.jobs.is_none() {
+                    self.present_until.remove(&node);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The command's side of a restore from a folder.
+//!
+//! Each page is written with its final content, so the workers need no order among them, and a job can be done twice.
+
+use std::io::{BufWriter, Seek};
+
+use holdfast_wire::Layout;
+use holdfast_wire::space::PAGE_BYTES;
+
+use super::crew::{Crew, Nodes};
+use super::jobs::{Job, Task};
+use super::part::merge;
+use super::point::Point;
+use crate::backup::file::Writer;
+use crate::backup::restore::explain;
+use crate::backup::spool::Spool;
+use crate::backup::stage::Stage;
+use crate::backup::{self, Backup, BackupError, Progress, Turn};
+use crate::heap::books::Era;
+use crate::heap::{Paper, Transcript};
+
+/// A point that has been found whole, and to fit one cluster.
+pub struct Restore<'a> {
+    point: &'a Point,
+    /// For a cluster of another shape: the blocks and the roots, as a file of no pages.
+    books: Option<backup::Restore>,
+}
+
+impl Point {
+    /// Has the nodes read and verify every part, and makes sure that their cluster can hold it. It writes nothing.
+    pub fn fit(
+        &self,
+        layout: &Layout,
+        nodes: &mut dyn Nodes,
+        progress: Progress<'_>,
+    ) -> Result<Restore<'_>, BackupError> {
+        let mut crew = Crew::new(nodes, &self.folder);
+        crew.muster();
+        crew.run(self.jobs(Task::Check), progress)?;
+        drop(crew);
+        if (layout.homes, layout.space_bytes) == (self.homes(), self.space_bytes()) {
+            return Ok(Restore { point: self, books: None });
+        }
+        let books = self.transcribe()?;
+        let needed_bytes = self.parts().map(|it| it.data_end).fold(books.space_bytes(), u64::max);
+        if needed_bytes > layout.space_bytes {
+            return Err(BackupError::TooLarge(needed_bytes));
+        }
+        Ok(Restore { point: self, books: Some(books.fit(layout)?) })
+    }
+
+    fn jobs(&self, task: Task) -> impl Iterator<Item = Job> {
+        let stripes = (0..).zip(&self.manifest.stripes).filter(|(_, parts)| !parts.is_empty());
+        stripes.map(move |(stripe, parts)| Job { stripe, parts: parts.clone(), task })
+    }
+
+    /// The heap's books wait in temporary files, of up to a quarter of the data's size.
+    fn transcribe(&self) -> Result<Backup, BackupError> {
+        let mut transcript = Transcript { books: self.books(), paper: Spool::new()? };
+        for parts in &self.manifest.stripes {
+            merge(
+                &self.folder,
+                parts,
+                |it| it.books_at..it.list_at,
+                |number, page, _| {
+                    transcript.paper.put(number * PAGE_BYTES as u64, page);
+                    Ok(transcript.paper.check()?)
+                },
+            )?;
+        }
+        let mut file = tempfile::tempfile()?;
+        backup::write_books(Writer::begin(BufWriter::new(&file), Era::New)?, transcript)?;
+        file.rewind()?;
+        Backup::read(file, &|_, _| {})
+    }
+}
+
+impl Restore<'_> {
+    /// Replaces all that the space holds, as [`backup::Restore::write`] does. `grant` is a program's cluster file, for the workers.
+    pub fn write(
+        self,
+        turn: &Turn,
+        nodes: &mut dyn Nodes,
+        grant: Vec<u8>,
+        progress: Progress<'_>,
+    ) -> Result<(), BackupError> {
+        let stage = Stage::begin(&turn.space, turn.epoch()).map_err(explain)?;
+        let mut crew = Crew::new(nodes, &self.point.folder);
+        crew.grant = Some(grant);
+        crew.muster();
+        crew.run(
+            self.point.jobs(Task::Write { restorer: stage.epoch, with_books: self.books.is_none() }),
+            progress,
+        )?;
+        drop(crew);
+        match self.books {
+            Some(books) => books.fill(&turn.space, stage, &|_, _| {}),
+            None => stage.end(&turn.space),
+        }
+        .map_err(explain)
+    }
+}

@@ -1,0 +1,168 @@
+//! The command's side of a backup: the passes, and the limit on writes that makes them end.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use holdfast_client::Moment;
+use holdfast_wire::time::Time;
+
+use super::crew::{Crew, Nodes};
+use super::jobs::{Job, Outcome, Pass, Task};
+use super::part::{Shelf, naming};
+use super::point::{self, Lineage, Manifest, Point};
+use super::worker::take_moment;
+use crate::Space;
+use crate::backup::{BackupError, Progress};
+
+/// A failover costs one pass that need be no shorter than the last. So writes are limited only from the second in a row.
+const SLOW_PASSES_BEFORE_LIMIT: u32 = 2;
+/// The first limit, as a fraction of the rate at which the last pass copied. It is halved after each further slow pass.
+const LIMIT_ONE_IN: u64 = 4;
+const LEAST_BYTES_PER_S: u64 = 4 << 10;
+/// By then programs have hardly written for many passes, so something else spoils them.
+const MOST_SLOW_PASSES: u32 = 30;
+
+/// What a backup has done.
+pub struct Taken {
+    /// What it has made.
+    pub point: Point,
+    /// The point that it only adds to. None if it has copied everything.
+    pub base: Option<u32>,
+    /// The size of its own parts.
+    pub added_bytes: u64,
+    /// One, unless the homes could not keep the old versions that it needed.
+    pub passes: u32,
+    /// Whether it had to slow programs down.
+    pub has_limited_writes: bool,
+}
+
+/// Adds a point to the folder, which is made if it is missing. The point holds every commit that returned before the call. Progress
+/// starts again with each pass.
+pub fn take(
+    space: &Space,
+    nodes: &mut dyn Nodes,
+    folder: &Path,
+    progress: Progress<'_>,
+) -> Result<Taken, BackupError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(naming(folder))?;
+    let folder = folder.canonicalize()?;
+    let shelf = Shelf { point: point::next_number(&folder)?, id: crate::chance::unshared() };
+    let last = match (shelf.point > 1).then(|| Point::open(&folder, Some(shelf.point - 1))).transpose() {
+        Err(BackupError::DamagedPart(path, why)) => {
+            nodes.warn(&format!("Copying everything, since {} {why}.", path.display()));
+            None
+        }
+        last => last?,
+    };
+    // Workers make no folders. So one that sees something else at this path says so.
+    let path = shelf.path(&folder);
+    fs::create_dir(&path).map_err(naming(&path))?;
+    fs::set_permissions(&path, folder.metadata()?.permissions())?;
+    let taken = make_passes(space, Crew::new(nodes, &folder), (&folder, shelf), last, progress);
+    // On a network file system, the point may be there in spite of an error.
+    if taken.is_err() && Point::numbers(&folder).is_ok_and(|it| !it.contains(&shelf.point)) {
+        _ = fs::remove_dir_all(path);
+    }
+    let taken = taken?;
+    File::open(&folder)?.sync_all()?;
+    // The folder may be new. Its parent may not be ours to read.
+    _ = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
+    _ = taken.point.sweep(shelf);
+    Ok(taken)
+}
+
+fn make_passes(
+    space: &Space,
+    mut crew: Crew,
+    (folder, shelf): (&Path, Shelf),
+    last: Option<Point>,
+    progress: Progress<'_>,
+) -> Result<Taken, BackupError> {
+    let layout = &space.0.layout;
+    let mut base = last.as_ref().map(Point::number);
+    let mut copy = last.map(|it| it.manifest);
+    let mut limiter = Limiter::default();
+    let ordered_at = crew.muster();
+    for passes in 1.. {
+        let (taken_at, began) = (SystemTime::now(), Instant::now());
+        // While it is open, the homes keep what they can of that moment.
+        let (_reader, Moment { stamp, timeline, .. }) = take_moment(space)?;
+        let lineage = Lineage { cluster_hash: space.cluster_hash(), timeline, ordered_at };
+        let earlier = copy.take().filter(|it| it.lineage == lineage && it.stamp < stamp);
+        base = base.filter(|_| earlier.is_some());
+        let (since, mut stripes) = earlier
+            .map_or((Time::ZERO, vec![Vec::new(); layout.homes as usize]), |it| (it.stamp, it.stripes));
+        let task = Task::Copy(Pass { shelf, timeline, since, stamp });
+        let jobs = (0..).zip(&stripes).map(|(stripe, parts)| Job { stripe, parts: parts.clone(), task });
+        let outcomes = crew.run(jobs, progress)?;
+
+        let (mut is_exact, mut is_valid, mut pass_bytes) = (true, true, 0);
+        for (parts, outcome) in stripes.iter_mut().zip(outcomes) {
+            let Outcome::Copied { part, is_exact: is_part_exact } = outcome else {
+                is_valid = false;
+                continue;
+            };
+            is_exact &= is_part_exact;
+            pass_bytes += part.map_or(0, |it| it.len_bytes);
+            parts.extend(part);
+        }
+        let manifest = Manifest { lineage, stamp, taken_at, space_bytes: layout.space_bytes, stripes };
+        if is_valid && is_exact {
+            let has_limited_writes = crew.write_bytes_per_s.is_some();
+            drop(crew);
+            let point = Point::publish(folder, shelf, manifest)?;
+            let added_bytes = point.parts().filter(|it| it.shelf == shelf).map(|it| it.len_bytes).sum();
+            return Ok(Taken { point, base, added_bytes, passes, has_limited_writes });
+        }
+        copy = Some(manifest).filter(|_| is_valid);
+        crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), began.elapsed())?;
+        crew.muster();
+    }
+    unreachable!("the passes are not counted out")
+}
+
+/// Slows programs down once the passes do not halve by themselves.
+#[derive(Default)]
+struct Limiter {
+    least_bytes: Option<u64>,
+    slow_passes: u32,
+    bytes_per_s: Option<u64>,
+}
+
+impl Limiter {
+    /// Takes a pass that was not exact, and had so many bytes for each home. Returns the limit for the next.
+    fn after_pass(&mut self, bytes: u64, took: Duration) -> Result<Option<u64>, BackupError> {
+        if self.least_bytes.is_none_or(|least| bytes < least / 2) {
+            self.least_bytes = Some(bytes);
+            self.slow_passes = 0;
+            return Ok(self.bytes_per_s);
+        }
+        self.slow_passes += 1;
+        if self.slow_passes > MOST_SLOW_PASSES {
+            return Err(BackupError::Folder(
+                "the homes keep losing the old versions that a backup needs, though programs are held back. See `holdfast status`".into(),
+            ));
+        }
+        if self.slow_passes >= SLOW_PASSES_BEFORE_LIMIT {
+            let copied_per_s = (bytes as f64 / took.as_secs_f64()) as u64;
+            let limit = self.bytes_per_s.map_or(copied_per_s / LIMIT_ONE_IN, |last| last / 2);
+            self.bytes_per_s = Some(limit.max(LEAST_BYTES_PER_S));
+        }
+        Ok(self.bytes_per_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_are_limited_only_after_two_slow_passes_and_then_ever_more() {
+        let mut limiter = Limiter::default();
+        let limits = [64, 16, 16, 4, 4, 4, 4, 1]
+            .map(|mib| limiter.after_pass(mib << 20, Duration::from_secs(1)).unwrap());
+        assert_eq!(limits, [None, None, None, None, None, Some(1 << 20), Some(1 << 19), Some(1 << 19)]);
+    }
+}

@@ -1,0 +1,47 @@
+# Backups by all nodes at once, into a folder
+
+**The problem.** [One process](large-backups.md) made every backup and every restore. By measurements at 4 GiB a node, 2 TB would take it 32 to 45 minutes to back up and 2 to 4 hours to restore,
+against a rerun of 40 minutes. Each backup copied everything, and [programs could outrun it](../bugs/backup-outrun.md).
+
+## Getting one moment
+Only the last of these was built. The others were reasoned about.
+
+| option | verdict |
+|---|---|
+| A follower copies its checkpoint and then its log, and each leader logs a cut | It needs no old versions, and reads cold pages in order. But it is a new command of the log, must pause slot moves and keep the log from being recycled, and starts again when that follower dies. An increment is all the log since the last: 0.8 TB an hour for the main job, and the nodes would have to keep that. |
+| A leader streams its pages, and copies each before it is overwritten | A write to a cold page would have to read it, and applying never waits. A failover loses the cut. |
+| **The single file's passes, by a worker beside each node, one stripe at a time** | Chosen. The homes answer the same two questions as before, so failovers, moves, tries in doubt and cold pages were dealt with already. An increment is one more pass, and has each changed line once. |
+
+The price is that all data passes through the leaders and a loopback connection, and that a cold page is read in like any other.
+
+## Not being outrun
+If the folder takes changes more slowly than programs make them, they must pile up somewhere, or programs must wait. A log only moves that bound to the disk.
+So after two passes in a row that do not halve, leaders limit the bytes that tries change, as live migration does. The limit starts at a quarter of what the last pass copied, and halves from there.
+
+Leaders had such a limit for streams already, but it holds back for good a try of more than a second's worth. This one lets any try pass, and has the next ones wait.
+Holding log entries back was considered first. It bounds no rate, since each entry then takes all that is in flight.
+
+A read-only key must not hold programs up, so the single file has no limit, and can still be outrun.
+
+## Restoring
+| question | answer |
+|---|---|
+| A restore's right is [one epoch](restores.md). How do many write? | The note that already kept a restore's slower copy out does the same for workers. They only needed leave to join. |
+| With which key? | A node's key, as a client, only reads, and its links are rationed. Widening that would touch every check of rights. So the command grants a program's key, and revokes it afterwards. |
+| In which order? | None. A part's pages ascend, so a worker merges a stripe's parts as it reads, and writes each page once. |
+| Into another shape? | The data goes the same way. The command turns the heap's books into a single file of no pages, and restores that. This step does not grow with the machines. |
+
+A worker is a child process, so that a mount that hangs holds no thread of the node, and the node links no library of programs.
+
+## When a later backup copies everything
+Stamps recur if all nodes go back, so a point is added to only within its timeline. `give-up` and `trust-disks` can lose commits that a point has, and the view keeps no lasting record of those.
+So any order of the operator's also ends the chain. That is more than is needed: `add` loses nothing.
+
+## Figures
+None yet on a quiet machine. `bench/backup/run --folder --new-homes 12` takes them.
+
+## Not done
+- Nothing was run on more than one machine, or on a network file system.
+- No command deletes old points, or merges a chain's parts. A restore's worker holds 256 KiB for each part of its stripe.
+- A job whose worker dies starts its stripe again, and a restore that is cut short starts from the beginning.
+- The seeded storms of the simulator still drive only the single file's copier. Stripes have a staged test with seeds of its own.
