@@ -1,6 +1,6 @@
 # Fewer waits at each hop
 
-[The cluster](../../crates/core/server/cluster.md#the-timetable) has the design. **The figures in the tables are simulated.**
+[The cluster](../../crates/core/server/cluster.md#the-timetable) has the design. **The figures in the tables are simulated.** [Real machines](../runs/pins-on-fleet.md) have timed them since.
 
 ## The problem
 On FLEET a section is [two rounds of hops](../runs/where-the-time-goes.md), and each hop between machines takes about 2.5 ms where an idle one takes 1.5.
