@@ -38,7 +38,19 @@ Stamps recur if all nodes go back, so a point is added to only within its timeli
 So any order of the operator's also ends the chain. That is more than is needed: `add` loses nothing.
 
 ## Figures
-None yet on a quiet machine. `bench/backup/run --folder --new-homes 12` takes them.
+**The aim, eight times the speed of `3d4daf35` on 16 machines, has not been measured.** `bench/backup/run --folder --new-homes 12` times this kind.
+
+These are single runs of one unoptimised build, with three nodes and six homes on four cores of a very busy machine, and all files in memory. They show where the work is done, and not how it scales.
+The backups of 512 MiB ran beside `rewrite` at 2,067 sections/s, whose slowest took 441 ms. Both restores were verified.
+
+| | file: seconds | its command's CPU | folder: seconds | its command's CPU |
+|---|---|---|---|---|
+| backup | 1.5; 1.5 | 1.2; 1.1 | 1.1 | 0.05 |
+| a later one, of 14 MiB | as the first | | 0.3 | 0.03 |
+| restore | 6.1 | 2.6 | 6.9 | 0.2 |
+
+So the one process that was the limit now does a twentieth of the work, or a tenth in a restore. On shared cores a restore is no quicker, and was slower here. A worker took 62 to 117 MiB.
+2 TB in 15 minutes is 35 MB/s for each of 64 machines. The folder must take 2.2 GB/s for that, and yield twice as much to a restore, which reads it once to check it.
 
 ## Not done
 - Nothing was run on more than one machine, or on a network file system.
