@@ -22,5 +22,6 @@ The patch thus only narrows the bug, and brings another. There was no time to me
 
 **Fix.** A node knows how long its own flushes take. A hand-over gets three of them on top of its round trips, and so does an election in which a replica has voted. That replaced the 5 s that came after five elections in vain.
 Where only the successor's disk is slow, the leader waits for up to a second while that node is heard and its replica has stopped following. A successor that is paused or dead is silent, and gets no more than before.
+The quicker of the last two flushes was too low a measure: it read 28 ms on a simulated disk of 200, and one seed in ten missed the 2 s. The median of twelve is now its floor.
 
-**Tests.** `leaders_are_handed_back_on_slow_disks_beside_a_writer`, `and_its_sections_keep_the_bound_meanwhile` and `they_are_handed_back_to_a_node_whose_disk_alone_is_slow`. The finder's script was not run again.
+**Tests.** `leaders_are_handed_back_on_slow_disks_beside_a_writer`, `and_its_sections_keep_the_bound_meanwhile`, `and_they_do_under_other_seeds` and `they_are_handed_back_to_a_node_whose_disk_alone_is_slow`. The finder's script was not run again.
