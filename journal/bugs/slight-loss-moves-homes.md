@@ -1,5 +1,9 @@
 ---
-status: fixed
+status: open
+kind: slow
+summary: When all links begin to lose a few percent of their packets, a busy node may take that for its own fault, and hand over its homes once.
+workaround: Mend the network.
+tests: [`nor_does_its_onset`](../../testing/sim/tests/suite/grey.rs)
 ---
 # slight-loss-moves-homes: a slight loss everywhere causes needless elections
 
@@ -23,6 +27,8 @@ These are elections in a minute, summed over three set-ups, and the slowest of e
 
 That left up to five elections in a minute near the threshold.
 
-**Fix of the rest.** Where most of a node's other peers have lost packets within 5 s, a link must lose six packets more than 12% would. A machine that alone loses packets is still held to 4%, by itself or by its peers.
+**Fix of most of the rest.** Where most of a node's other peers have lost packets within 5 s, a link must lose six packets more than 12% would. A machine that alone loses packets is still held to 4%, by itself or by its peers.
 
-**Tests.** `grey::a_slight_loss_that_all_suffer_causes_no_election` and `nor_does_one_that_is_near_the_threshold`.
+**Why it is open.** In a loss's first half second the quiet links have lost nothing yet. The peers of the busiest node therefore hold their links to it to 4%, and it limps by their word. [Another seed showed that](../runs/checks-0.4-health.md).
+
+**Tests.** `grey::a_slight_loss_that_all_suffer_causes_no_election` and `nor_does_one_that_is_near_the_threshold`, which passes under most seeds. `nor_does_its_onset` tries 40, and may fail.

@@ -19,4 +19,4 @@ the windows' reaction, the slowest section took 1.96 s. That changes other waits
 
 **Why it is open.** A window that heeds only a queue that has stood for a while was not tried.
 
-**Test.** `saturated::saturated_machines_that_stall_keep_the_bound` is expected to fail.
+**Test.** `saturated::saturated_machines_that_stall_keep_the_bound` may fail. Under three seeds its slowest section took 1.99, 2.8 and 3.3 s, so a pass is luck.

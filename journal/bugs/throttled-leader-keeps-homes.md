@@ -1,11 +1,7 @@
 ---
-status: open
-kind: slow
-summary: A leader that runs for a part of every 100 ms, as under a CPU quota, could keep its homes while `status` said `HEALTHY`. The fix holds in the simulator, and has not run on real processes.
-workaround: Give nodes whole cores, or stop that node.
-tests: [`throttled-leader-keeps-homes`](../../testing/cases/cases/throttled-leader-keeps-homes.py)
+status: fixed
 ---
-# throttled-leader-keeps-homes: a leader that runs for 10 ms of every 100 is not found slow (open)
+# throttled-leader-keeps-homes: a leader that runs for 10 ms of every 100 is not found slow
 
 **Found by** a model checking a record of clients against the promises. 0.2.0 has it too.
 
@@ -16,6 +12,4 @@ With a period of 80 or 170 ms it hands over in under 2 s. Linux's CPU quotas hav
 
 **Fix.** With [one verdict](../decisions/one-verdict.md), its peers judge it, their trips count in proportion from 10 ms, and a gap between heartbeats counts as a trip, so no phase hides it.
 
-**Why it is open.** The case has not been run since.
-
-**Tests.** `stolen::a_leader_that_runs_a_tenth_of_the_time_hands_over` tries ten phases, and passes. The case `throttled-leader-keeps-homes` may still fail.
+**Tests.** `stolen::a_leader_that_runs_a_tenth_of_the_time_hands_over` tries ten phases. The case `throttled-leader-keeps-homes` [fails on 0.3.0 and holds now](../runs/checks-0.4-health.md).

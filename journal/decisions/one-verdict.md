@@ -1,6 +1,6 @@
 # One verdict on each peer
 
-[peers.md](../../crates/core/peers/peers.md#who-is-to-blame) has the design. All figures here are from the simulator, one seed each, unless they say otherwise. **Nothing of this has run on many real machines.**
+[peers.md](../../crates/core/peers/peers.md#who-is-to-blame) has the design. All figures here are from the simulator, one seed each, unless they say otherwise. **Nothing of this has run on many real machines.** [A check](../runs/checks-0.4-health.md) ran it on real processes, and found that other seeds do worse.
 
 ## The problem
 On 1,000 nodes on 250 machines of one core, about 200 elections in eight minutes had no fault behind them. On 64 machines [some had lost half their time](../runs/where-the-time-goes.md), and kept their homes.

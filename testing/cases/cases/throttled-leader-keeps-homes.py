@@ -4,8 +4,6 @@ import threading
 from contextlib import suppress
 from lab import *
 
-KNOWN = ("throttled-leader-keeps-homes", "still leads")
-RACE = True  # On a crowded machine the rhythm is not kept.
 
 
 def main(turn: int) -> None:

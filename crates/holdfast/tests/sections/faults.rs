@@ -98,6 +98,26 @@ fn a_lost_home_is_unavailable_and_the_others_go_on() {
     assert_eq!(current(&space, account(1)), 1);
 }
 
+/// Home 0 keeps its majority.
+#[test]
+fn an_error_names_the_root_if_that_is_what_is_missing() {
+    let mut cluster = Cluster::start(5, 5);
+    let space = attach(&cluster);
+    let next = space.define_shared("next", (), |section: &mut Section, (): &()| bump(section, account(0), 1));
+    let next = next.unwrap();
+    space.set_timeout(Duration::from_secs(4));
+    next.call(at(0), &()).unwrap();
+    (2..5).for_each(|node| cluster.kill(node));
+    let write = |section: &mut Section| put(section, account(0), 1);
+    let errors = thread::scope(|scope| {
+        let call = scope.spawn(|| next.call(at(0), &()).unwrap_err());
+        [space.run(write).unwrap_err(), call.join().unwrap()]
+    });
+    for error in errors {
+        assert!(matches!(&error, Error::Unavailable(why) if why.starts_with("the root")), "{error}");
+    }
+}
+
 /// The program learns of a hung home only by asking it.
 #[test]
 fn blocks_of_a_few_runs_go_round_a_lost_home() {

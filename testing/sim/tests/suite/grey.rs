@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use holdfast_checker::{Event, Shape};
 use holdfast_client::Mode;
+use holdfast_known::known_race;
 use holdfast_sim::load::Load;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
@@ -99,7 +100,15 @@ fn nobody_hands_over_when_a_loss_that_all_suffer_comes_back() {
 
 /// The elections in a minute in which each envelope is a segment, and each link repeats this share of them at random.
 fn elections_under(setup: Setup, is_busy: bool, percent: impl Fn([NodeId; 2]) -> u32) -> u64 {
-    let (mut world, a, _) = stage_with(setup);
+    elections_within(60, stage_with(setup), is_busy, percent)
+}
+
+fn elections_within(
+    seconds: u64,
+    (mut world, a, _): (World, Peer, Peer),
+    is_busy: bool,
+    percent: impl Fn([NodeId; 2]) -> u32,
+) -> u64 {
     if is_busy {
         keep_busy(&mut world, a);
     }
@@ -115,7 +124,7 @@ fn elections_under(setup: Setup, is_busy: bool, percent: impl Fn([NodeId; 2]) ->
         world.replicas().values().filter_map(|group| group.iter().map(|(_, it)| it.term).max()).sum()
     };
     let before = elections(&world);
-    for _ in 0..600 {
+    for _ in 0..seconds * 10 {
         world.run_for(100 * MILLI);
         let envelopes = envelopes.take();
         for me in world.nodes() {
@@ -154,6 +163,16 @@ fn a_slight_loss_that_all_suffer_causes_no_election() {
 fn nor_does_one_that_is_near_the_threshold() {
     let lossy: u64 = (3..6).map(|percent| elections_under(Setup::new(5, 2, 3), true, |_| percent)).sum();
     assert!(lossy == 0, "{lossy} needless elections in three minutes");
+}
+
+/// Quiet links have lost nothing yet, so the loss does not look common.
+#[test]
+fn nor_does_its_onset() {
+    let elections = |seed| elections_within(2, stage_with_seed(Setup::new(5, 2, 3), seed), true, |_| 5);
+    let moved = (2..42).filter(|&seed| elections(seed) > 0).count();
+    known_race("slight-loss-moves-homes", "needless elections", || {
+        assert!(moved == 0, "needless elections in {moved} of 40 onsets");
+    });
 }
 
 #[test]

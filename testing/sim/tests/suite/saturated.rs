@@ -5,7 +5,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use holdfast_known::known_issue;
+use holdfast_known::known_race;
 use holdfast_sim::world::{Costs, Limp};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::{NodeId, Peer};
@@ -185,5 +185,5 @@ fn saturated_machines_that_stall_keep_the_bound() {
     }
     let after = fleet.run(2 * ENOUGH_THREADS, 2);
     println!("{before:?} before the stalls, and {after:?} with them");
-    known_issue("stall-at-full-load", TOO_SLOW, || assert!(after.slowest <= 2 * SECOND, "{TOO_SLOW}"));
+    known_race("stall-at-full-load", TOO_SLOW, || assert!(after.slowest <= 2 * SECOND, "{TOO_SLOW}"));
 }

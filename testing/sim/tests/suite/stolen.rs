@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use holdfast_known::known_issue;
 use holdfast_sim::world::{Costs, Theft};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::{NodeId, Peer};
@@ -129,23 +130,39 @@ impl Fleet {
     }
 }
 
-/// Four nodes and a program share each core, and a section takes a quarter of a second. Now and then a spell silences a node for
-/// over a stall. That looks like its death, and costs an election and a hand-back.
+/// Four nodes and a program share each core, and a section takes a quarter of a second.
+const CROWDED: Shape = Shape {
+    machines: 16,
+    nodes_each: 4,
+    homes: 48,
+    is_program_apart: false,
+    costs: Costs { per_packet: 100, per_kilobyte: 200 },
+    packet_interval: 1500,
+    threads: 8,
+    pause: 700 * MILLI,
+    most_theft: Theft { percent: 15, stop: 15 * MILLI },
+};
+
 #[test]
 fn bad_spells_on_crowded_machines_convict_nobody() {
-    let mut fleet = Fleet::new(Shape {
-        machines: 16,
-        nodes_each: 4,
-        homes: 48,
-        is_program_apart: false,
-        costs: Costs { per_packet: 100, per_kilobyte: 200 },
-        packet_interval: 1500,
-        threads: 8,
-        pause: 700 * MILLI,
-        most_theft: Theft { percent: 15, stop: 15 * MILLI },
+    let figures = Fleet::new(CROWDED).run(20, Some(Theft { percent: 78, stop: 25 * MILLI }), |_| true);
+    known_issue("bad-spells-move-homes", "the spells did harm", || {
+        let is_calm = !figures.has_limped && figures.elections == 0;
+        assert!(is_calm && figures.slowest <= 2 * SECOND, "the spells did harm: {figures:?}");
     });
-    let figures = fleet.run(20, Some(Theft { percent: 78, stop: 25 * MILLI }), |_| true);
-    assert!(!figures.has_limped && figures.elections <= 4, "{figures:?}");
+}
+
+/// Their followers wait longer for them than for others.
+#[test]
+fn the_death_of_a_machine_whose_host_steals_keeps_the_bound() {
+    let mut fleet = Fleet::new(CROWDED);
+    let leads =
+        |machine: &NodeId| fleet.nodes_of(*machine).map(|node| led_by(&fleet.world, node)).sum::<u64>();
+    let victim = (0..CROWDED.machines).max_by_key(leads).unwrap();
+    fleet.run(5, None, |_| true);
+    fleet.nodes_of(victim).for_each(|node| fleet.world.pause(Peer::Node(node)));
+    let figures = fleet.run(6, None, |machine| machine != victim);
+    assert!(figures.elections > 0 && figures.slowest <= 2 * SECOND, "{figures:?}");
 }
 
 /// All run flat out, so those two look like the others, but for their longer queues.

@@ -1,0 +1,48 @@
+# Checks of 0.4: one verdict on each peer
+
+A model that wrote none of the code tried to break [one verdict](../decisions/one-verdict.md), and read its changed tests. The real processes were a release build of `b78a4475`, on four cores of a machine whose load was 130 to 270 on 32.
+**The two fixes below have run only in the simulator.**
+
+## On real processes
+Chaos had six nodes and three recorders of eight threads. In 24 faults and 232,000 committed tries, no answer was wrong and nothing was lost (P1, P2 and true outcomes). No fault tested P4 or P5.
+
+| run | result |
+|---|---|
+| the case `upgrade-under-load` | held |
+| the case `throttled-leader-keeps-homes` | held; fails on 0.3.0 |
+| the new case `robbed-leader-hands-over`, in which each node reads a `/proc/stat` of its own | held; fails on 0.3.0. No real hypervisor took anything. |
+| `bench/box --faults kills`, 200 threads, 25 s | verified; the slowest section took 0.33 s |
+| chaos: kills and pauses of a leader and of the root, one-way cuts, a cut link, loss, slow and erratic disks, a late executor, a restart of each node | The slowest sections took 0.6 to 1.6 s. |
+| chaos `narrow-leader` | 1.96 and 1.79 s; 0.3.0 took 1.92 |
+| chaos `cut-node`, once | **2.007 s.** Not traced. |
+| chaos `late-leader`, four times | **Up to 4.1 s.** See below. |
+| chaos `late-packets`, right after `narrow-leader`, twice | **Both failed, since terms rose.** Those were hand-backs to the narrow node, which had been found to limp several times and so rested for 25 s. 0.3.0 passed its one run. Left as it is. |
+
+**A late leader was found later than in 0.3.0.** We ran both releases at the same time, on the same cores and with the same seed:
+
+    holdfast chaos --faults late-leader,disk-hiccup,late-leader,pause-root,late-leader,narrow-leader,late-packets --threads 8 --computes 3 --ballast-mib 16
+
+| | until the late node limped, about | the slowest section |
+|---|---|---|
+| 0.3.0 | 1, 1.5 and 1 s | 1.7 s |
+| one verdict | 3, 6 and 10 s | 4.1 s, and 37 over 2 s |
+
+In both, `status` had mostly stopped naming the node after 10 s, which chaos reports as a failure. We put that down to the machine's queues, which raise the standard.
+
+One cause is that a single hiccup of 250 ms makes a grave trip 1 s for the next 20 to 40 s. A trip of 120 ms then counts for an eighth. In the simulator, a hiccup ten seconds earlier made the hand-over take 2.65 s in place of 0.55.
+Ten trips of over 100 ms now always convict, and it takes 1.25 s (`a_late_machine_is_soon_found_after_a_hiccup`). That cannot explain 6 or 10 s. The last of those nodes was an heir, and each trip below the standard takes a quarter off the sum. **The comparison should be repeated.**
+
+## Changed tests
+Each of the first four ran under its own seed and five others.
+
+| test | verdict |
+|---|---|
+| `leaders_are_handed_back_on_slow_disks_beside_a_writer`, `leaders_keep_their_homes_when_all_round_trips_leap` | As strict as before, and passed six of six. The writer ignored its sections' errors, and no longer does. |
+| `and_its_sections_keep_the_bound_meanwhile` | As strict, but one seed failed, and so did four of 40 more, with up to 2.7 s. [Fixed](../bugs/slow-handover-fails.md): the slowest of the 40 is now 1.7 s. |
+| `nor_does_one_that_is_near_the_threshold` | As strict, but one seed failed. [The bug is open again](../bugs/slight-loss-moves-homes.md): two of 40 onsets move homes. |
+| `work_excuses_a_saturated_node_among_busy_ones_and_a_burst_but_no_fault` | As strict, by reading. Its cases are the same, and now go through the whole verdict. |
+| `bad_spells_on_crowded_machines_convict_nobody` | Too weak: it had been loosened from no election to four, and did not look at the 2 s. Even so it failed under three of three other seeds. It demands none again, and is [an expected failure](../bugs/bad-spells-move-homes.md). |
+
+`saturated_machines_that_stall_keep_the_bound` passed by 10 ms, with or without these fixes, and failed under two other seeds. Its demand is the same, and it is now marked as one that may pass.
+
+Two more tests are new. One shows that an error names the root while that is missing, for a section and for a call. The other holds the death of a machine to the 2 s, where stolen time makes its followers wait longer.
