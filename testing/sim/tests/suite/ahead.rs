@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Limp, Program};
-use holdfast_sim::{MILLI, Setup, World};
-use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES, slot_of};
 use holdfast_wire::{Message, Peer, message::HomeReply};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -162,4 +162,61 @@ fn data_that_is_far_larger_than_the_cache_is_not_fetched_whole() {
     let bytes = count_bytes_ahead(&mut world);
     look_up_at_random(&mut world, a, 256 * MIB, 200);
     assert!(bytes.get() < MIB as usize, "{}", bytes.get());
+}
+
+/// Each writer adds one to a word in either half, so the halves' sums are equal, and count the commits.
+#[test]
+fn scans_see_whole_and_current_states_while_slots_move_and_leaders_die() {
+    const HALF: u64 = 2 * RUN_BYTES;
+    const STRIDE: u64 = 8 * LINE;
+    for cache_bytes in [0, 256 << 20] {
+        let (mut world, a, b) = stage_with(Setup { cache_bytes, ..Setup::new(5, 2, 3) });
+        let returned = Rc::new(Cell::new(0));
+        for seed in 0..2 {
+            let returned = returned.clone();
+            world.spawn(b, async move |program| {
+                let mut random = SmallRng::seed_from_u64(seed);
+                loop {
+                    let words =
+                        [0, HALF].map(|half| START + half + random.random_range(0..HALF / STRIDE) * STRIDE);
+                    let body = async |attempt: &mut Try<Program>| {
+                        words.iter().try_for_each(|&at| attempt.add(at, 1))
+                    };
+                    let has_committed = run(&program, Mode::Writing, body).await.is_ok();
+                    returned.set(returned.get() + u64::from(has_committed));
+                }
+            });
+        }
+        let scans = Rc::new(Cell::new(0));
+        for mode in [Mode::ReadOnly, Mode::Writing] {
+            let (returned, scans) = (returned.clone(), scans.clone());
+            world.spawn(a, async move |program| {
+                let half = |from: u64| (from..from + HALF).step_by(STRIDE as usize);
+                loop {
+                    let least = returned.get();
+                    let body = async |attempt: &mut Try<Program>| {
+                        let sums =
+                            [sum(attempt, half(START)).await?, sum(attempt, half(START + HALF)).await?];
+                        assert!(sums[0] == sums[1] && sums[0] >= least, "{sums:?} after {least} commits");
+                        Ok(())
+                    };
+                    run(&program, mode, body).await.expect("each fault is brief");
+                    scans.set(scans.get() + 1);
+                }
+            });
+        }
+        for round in 0..8 {
+            let (slots, scans_before) = (&world.view().unwrap().slots, scans.get());
+            let slot = slot_of((START + u64::from(round % 4) * RUN_BYTES) / PAGE_BYTES as u64, slots.len());
+            let to = 1 - slots[slot as usize];
+            world.order_move(slot, to);
+            assert!(world.run_until(5 * SECOND, |world| world.view().unwrap().slots[slot as usize] == to));
+            if round % 3 == 2 {
+                fail_over(&mut world, round % 2);
+                await_whole(&mut world);
+            }
+            assert!(world.run_until(5 * SECOND, |_| scans.get() >= scans_before + 4));
+        }
+        assert!(returned.get() > 100, "only {} commits", returned.get());
+    }
 }
