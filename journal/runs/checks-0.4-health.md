@@ -45,4 +45,5 @@ Each of the first four ran under its own seed and five others.
 
 `saturated_machines_that_stall_keep_the_bound` passed by 10 ms, with or without these fixes, and failed under two other seeds. Its demand is the same, and it is now marked as one that may pass.
 
-Two more tests are new. One shows that an error names the root while that is missing, for a section and for a call. The other holds the death of a machine to the 2 s, where stolen time makes its followers wait longer.
+Three more tests are new. One shows that an error names the root while that is missing, for a section and for a call. But 0.3.0 says the same of a section that has no stamp yet. So the case `error-names-the-root` has one, and fails there.
+The third holds the death of a machine to the 2 s, where stolen time makes its followers wait longer.
