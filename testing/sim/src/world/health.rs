@@ -147,7 +147,7 @@ impl World {
                 let voters = || replicas.iter().filter(|(node, _)| leader.members.voters.contains(node));
                 let is_quiet = voters().all(|(_, it)| it.prepared == 0);
                 let digests: BTreeSet<_> = voters().map(|&(node, _)| digest(node)).collect();
-                is_quiet && digests.len() == 1
+                is_quiet && digests.len() == 1 && !digests.contains(&None)
             })
         };
         let has_moved = |world: &World| world.view().is_some_and(|view| view.moves.is_empty());

@@ -306,6 +306,15 @@ impl Model {
         }
     }
 
+    /// Validation reads no page in. A time that is too late costs a try, and one that is too early would let a wrong one pass.
+    fn compare_times(&self, line: u64) {
+        for page in 0..PAGES {
+            let [warm, cold] =
+                [&self.warm, &self.cold].map(|it| it.page(page).changed_at(1 << line, Time::ZERO));
+            assert!(cold >= warm, "line {line} of page {page} differs in its time: {cold:?}, not {warm:?}");
+        }
+    }
+
     fn step(&mut self, tally: &mut Tally) {
         match self.rng.random_range(0..100) {
             0..15 => self.write(),
@@ -343,7 +352,10 @@ pub fn cold_pages_change_no_answer_digest_or_copy() {
         let mut model = Model::new(seed);
         model.warm.keep_versions(Time::ZERO, usize::MAX);
         model.cold.keep_versions(Time::ZERO, usize::MAX);
-        (0..2000).for_each(|_| model.step(&mut tally));
+        for step in 0..2000 {
+            model.step(&mut tally);
+            model.compare_times(step % 8);
+        }
         model.check_end();
     }
     let Tally { answers, cold_pasts, pending, late_digests, folds, copies, crashes } = tally;
