@@ -229,6 +229,20 @@ fn disks_of_3000_reads_a_second_get_only_the_data_that_fits_the_memory() {
     scene.assert_never_cold();
 }
 
+/// A node that starts under load may well measure its disk as slow.
+#[test]
+fn a_node_that_restarts_with_more_data_than_memory_keeps_its_room_on_a_slow_disk() {
+    let mut scene = Scene::loaded();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    assert_eq!(scene.store(PAGES..PAGES + STEP), Ok(()));
+    scene.world.drive(2).reads_per_s = 3000;
+    scene.world.start(2);
+    scene.world.run_for(10 * SECOND);
+    assert_eq!(scene.store(PAGES + STEP..PAGES + 4 * STEP), Ok(()));
+    scene.await_agreement();
+    scene.assert_whole(0..PAGES);
+}
+
 /// Its directories and streams then hold nothing that the last release cannot read.
 #[test]
 fn a_cluster_that_could_still_go_back_has_no_cold_page() {

@@ -11,7 +11,7 @@ use holdfast_wire::space::{PageNo, page_at};
 
 pub(super) use self::gauge::DiskGauge;
 pub(super) use self::shares::may_page;
-use self::shares::{Store, share_memory};
+use self::shares::{Store, exceeds_warm_limit, share_memory};
 pub(super) use self::start::Start;
 use super::Node;
 use crate::machine::Machine;
@@ -49,6 +49,9 @@ impl Node {
             }
         });
         let stores = Vec::from_iter(stores);
+        if exceeds_warm_limit(&stores, &self.cx) {
+            self.disk_gauge.take_as_fast();
+        }
         let most_lines = share_memory(&stores, self.disk_gauge.is_fast(), self.start.is_some(), &mut self.cx);
         for (port, lines) in ports.iter().zip(most_lines) {
             let is_replaying =

@@ -33,6 +33,11 @@ impl DiskGauge {
         (self.is_fast || self.slow_runs >= RUNS_TO_FAIL).then_some(self.is_fast)
     }
 
+    /// For a node that has taken such data already, before its start.
+    pub fn take_as_fast(&mut self) {
+        self.is_fast = true;
+    }
+
     pub fn advance(&mut self, cx: &mut Host) {
         if !self.is_fast && self.run.is_none() && cx.clock.now >= self.next_at {
             self.run = Some(Run { began_at: cx.clock.now, unanswered: PROBES, read: 0 });
@@ -50,9 +55,9 @@ impl DiskGauge {
         let Some(Run { began_at, read, .. }) = self.run.take_if(|run| run.unanswered == 0) else { return };
         let reads_per_s = (f64::from(read) / (cx.clock.now - began_at).as_secs_f64()) as u32;
         let least_reads_per_s = cx.shared.config.least_reads_per_s.unwrap_or(u32::MAX);
-        self.is_fast = reads_per_s >= least_reads_per_s;
+        self.is_fast |= reads_per_s >= least_reads_per_s;
         if self.is_fast {
-            return tracing::info!(reads_per_s, "the disk is fast enough for data that exceeds the memory");
+            return tracing::info!(reads_per_s, "this node takes data that exceeds its memory");
         }
         self.next_at = cx.clock.now + cx.timers.failover * (1 << self.slow_runs.min(MOST_DOUBLINGS));
         self.slow_runs += 1;

@@ -48,6 +48,12 @@ pub(in crate::node) fn may_page(cx: &Host) -> bool {
     config.least_reads_per_s.is_some() && config.levels.written(cx.identity.note.level) >= Level::THIRD
 }
 
+/// Whether its replicas hold more than a node with a slow disk would have taken, which is an eighth past its limit.
+pub(super) fn exceeds_warm_limit(stores: &[Store], cx: &Host) -> bool {
+    let pages: u64 = stores.iter().filter(|it| it.can_fold).map(|it| it.residency.pages).sum();
+    pages * PAGE_MEMORY_BYTES / 9 * 8 > cx.settings.data_memory_bytes
+}
+
 /// Tells the node's room what is pinned, and returns how many lines each store may cache.
 pub(super) fn share_memory(
     stores: &[Store],
