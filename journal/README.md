@@ -219,6 +219,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [checks-0.4-claims](runs/checks-0.4-claims.md): an attempt to break claims, in four languages and under faults
 - [checks-0.4-health](runs/checks-0.4-health.md): the verdict on peers on real processes, a late leader that was found too late, and its changed tests
 - [checks-0.4-reads](runs/checks-0.4-reads.md): an attempt to break pins, reading ahead and held requests, on real processes
+- [checks-0.4-cold](runs/checks-0.4-cold.md): an attempt to break cold pages, and verdicts on the tests that changed with them
 - [checks-0.4-replay](runs/checks-0.4-replay.md): an attempt to break voting before the replay, also with cold pages
 
 ## Bugs

@@ -39,7 +39,7 @@ The first four rows ran in this order, on one build. The last two are single run
 | 1.0 | 1.26 | 3,946 | 3,240 | 165 | 435 | 7.6 |
 
 The aim was 1.6 bytes at 80% of the rate, and no run had both. With the leaders nearly all warm, the rate was 83%. A node was 130 to 160 MiB over its limit in each run with one, which is 0.27 a byte here.
-If that is a constant, as it was at 1 GiB, then it and the budget would shrink to 0.05 a byte at 12 GiB, and the row of 1.65 would take 1.57. That size was not run, and the excess was not traced.
+If that is a constant, as it was at 1 GiB, then it and the budget would shrink to 0.05 a byte at 12 GiB, and the row of 1.65 would take 1.57. That size was not run. The excess [was the allocator's](../bugs/freed-memory-kept.md).
 The short log makes the warm runs write more checkpoints than by default, which flatters the ratio. Where all fits, old and new were not timed against each other.
 
 The disk measured between 15,800 and 21,600 reads a second, since the threads that read were short of cores too. So one of two loads at the limit of 1.0 was refused. A limit of 0.8 is refused by the capacity.

@@ -5,7 +5,7 @@
 //! to the peers this is a kill, which is always safe.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ffi::{CString, OsString, c_char};
+use std::ffi::{CString, OsString, c_char, c_int, c_long};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicPtr;
@@ -42,6 +42,25 @@ fn set_next_command(words: impl Iterator<Item = OsString>) {
             handle_refusal();
         }
     }));
+}
+
+// The crate names neither option. A test checks their numbers.
+const PURGE_DELAY_MS: c_int = 15;
+const ALLOW_HUGE_PAGES: c_int = 43;
+
+unsafe extern "C" {
+    safe fn mi_option_set(option: c_int, value: c_long);
+    safe fn mi_collect(force: bool);
+}
+
+/// The allocator keeps what is freed for a second, and gives back only whole huge pages. That is quick, but a node that evicts and
+/// reads pages all the time then takes twice its limit. This ends both. See journal/bugs/freed-memory-kept.md.
+pub fn spare_memory() {
+    // The kernel would fill the holes in again.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    mi_option_set(ALLOW_HUGE_PAGES, 0);
+    mi_collect(true);
+    mi_option_set(PURGE_DELAY_MS, 0);
 }
 
 #[cold]
@@ -94,5 +113,19 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: by the caller's promise.
         unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    unsafe extern "C" {
+        safe fn mi_option_get(option: c_int) -> c_long;
+    }
+
+    #[test]
+    fn the_options_numbers_are_this_allocators() {
+        assert_eq!([PURGE_DELAY_MS, ALLOW_HUGE_PAGES].map(|option| mi_option_get(option)), [1000, 2]);
     }
 }

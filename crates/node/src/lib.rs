@@ -69,6 +69,8 @@ pub struct Options {
     pub replay_first_bytes: u64,
     /// For tests, which must not depend on their disk: how fast it must be for pages to be cold. `None`: the protocol's default.
     pub least_reads_per_s: Option<u32>,
+    /// Called once if the process nears its memory limit. The allocator should then keep nothing that has been freed.
+    pub spare_memory: fn(),
 }
 
 /// A node replays up to this much before it listens. That takes 2 s on a slow disk, and finds any damage without a second start.

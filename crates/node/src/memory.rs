@@ -1,5 +1,8 @@
 //! How much memory a node may use if nobody says: the least of what the machine, its cgroups and its own limits allow.
 
+use std::time::Duration;
+use std::{fs, io, thread};
+
 use holdfast_wire::layout::NodeInfo;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
@@ -17,6 +20,29 @@ pub(crate) fn has_room_for_threads() -> bool {
             .and_then(|place| munmap(place, THREADS_BYTES))
             .is_ok()
     }
+}
+
+/// Calls `spare_memory` once, when the process has less left of its limit than a quarter, or than [`PROCESS_BYTES`].
+pub(crate) fn watch(limit_bytes: u64, spare_memory: fn()) -> io::Result<()> {
+    /// No process grows faster, so one that is far from its limit seldom looks.
+    const MOST_BYTES_PER_MS: u64 = 4 << 20;
+    const LEAST_PAUSE_MS: u64 = 20;
+    let most_bytes = limit_bytes.saturating_sub(PROCESS_BYTES.max(limit_bytes / 4));
+    let wait = move || {
+        while let Some(bytes) = resident_bytes() {
+            let Some(left_bytes) = most_bytes.checked_sub(bytes) else {
+                tracing::info!(bytes, "memory is short, so what is freed goes back to the system at once");
+                return spare_memory();
+            };
+            thread::sleep(Duration::from_millis(LEAST_PAUSE_MS.max(left_bytes / MOST_BYTES_PER_MS)));
+        }
+    };
+    thread::Builder::new().name("memory".into()).stack_size(128 << 10).spawn(wait).map(drop)
+}
+
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
 }
 
 /// `None` if nothing tells. The machine is taken to be shared evenly with the other `nodes` on it.

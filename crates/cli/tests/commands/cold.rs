@@ -115,3 +115,38 @@ fn more_data_than_memory_goes_through_a_folder_of_backups_while_it_is_written() 
     let is_one_moment = counts.is_sorted_by(|a, b| a >= b) && first - last <= 1;
     assert!(is_one_moment && last >= 1 && first <= rounds, "{counts:?}");
 }
+
+fn anonymous_mib(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let (_, rest) = status.split_once("RssAnon:").unwrap();
+    rest.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+}
+
+/// A cgroup would kill them otherwise. Evictions and folds free memory all the time, and no count sees what the allocator keeps.
+#[test]
+fn nodes_with_cold_pages_stay_within_their_limit() {
+    const LIMIT_MIB: u64 = 112;
+    const THREADS: u64 = 12;
+    const BLOCK: u64 = 64 << 10;
+    const BLOCKS: u64 = 160 * MIB / BLOCK;
+    let mut cluster = Cluster::create(3, 4, |_| ());
+    let limit = format!("--memory-limit={LIMIT_MIB}MiB");
+    cluster.set_node_args(&[&limit, "--memory-budget=48MiB", FAST_DISK]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let space = attach(cluster.folder());
+    space.set_timeout(Duration::from_secs(120));
+    let pids = [0, 1, 2].map(|node| cluster.pid(node));
+    let write = |block: u64| {
+        let at = Addr(SPACE_BASE + block * BLOCK);
+        space.run(|section| section.write(at, &[1; BLOCK as usize])).unwrap();
+        pids.map(anonymous_mib).into_iter().max().unwrap()
+    };
+    let most_mib = std::thread::scope(|scope| {
+        let write_some =
+            |first| scope.spawn(move || (first..BLOCKS).step_by(THREADS as usize).map(write).max());
+        let threads = Vec::from_iter((0..THREADS).map(write_some));
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).max().unwrap()
+    });
+    assert!(most_mib <= LIMIT_MIB, "a node took {most_mib} MiB");
+}
