@@ -20,6 +20,7 @@ They are from [paging.md](../../crates/core/pages/paging.md), [room.md](../../cr
 | Freed memory reads as zero. | Half of all new blocks were read first. | Held. |
 | An empty or absent node catches up within its memory. | A wiped node. One that was away for 25 s. | Held, but for finding 1. |
 | Cold data is moved, compared, backed up and restored. | `add`, `remove`, and a backup under load. | Held. No slot was moved on purpose. |
+| A salvage loses nothing that its node had. | `force` on one idle node of three, a backup of that, and a restore. | Held. |
 | A full disk loses nothing. | A file filled one disk, and then all three, with a restart meanwhile. | Held. Five sections got `HF_NO_SPACE`. |
 | A full node takes overwrites. | One node counted as far too full. | Held. |
 | `--memory-limit` is all that a node may use. | Its anonymous memory was sampled. | **Broken**: finding 1. |
@@ -29,6 +30,9 @@ They are from [paging.md](../../crates/core/pages/paging.md), [room.md](../../cr
 1. [freed-memory-kept](../bugs/freed-memory-kept.md), fixed.
 2. [restart-forgets-fast-disk](../bugs/restart-forgets-fast-disk.md), fixed.
 3. Tests that fill a node's memory depended on the disk's speed, and chaos's `full-memory` wrote five times as much. A hidden option now decides the verdict. So no test on real processes checks the gauge's threshold, and no fault of chaos has cold pages.
+
+After the fixes, one run restarted a node with a slow disk, and ended with the salvage. Nothing was refused. The nodes took up to 94 MiB under load, and the salvage 98.
+`holdfast chaos --faults full-memory` passed on four nodes, and filled 325 MiB. An earlier run on six was stopped by the tester's time limit.
 
 ## The tests that changed with cold pages
 
