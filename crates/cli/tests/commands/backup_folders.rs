@@ -293,3 +293,50 @@ fn workers_find_their_way_through_cells() {
     succeeds(target.folder(), &restore_words(&source.folder().join("saved")));
     assert_filled(&attach(target.folder()), block, 8);
 }
+
+/// The real nodes. Something happens just before they get their first jobs.
+struct Preceded<F>(Surveyor, Option<F>);
+
+impl<F: FnOnce()> Nodes for Preceded<F> {
+    fn roster(&mut self) -> Roster {
+        let view = self.0.survey().view;
+        let nodes = view.node_ids().map(|node| (node, true)).collect();
+        Roster { nodes, leaders: Vec::new(), ordered_at: view.ordered_at }
+    }
+
+    fn exchange(
+        &mut self,
+        orders: Vec<(NodeId, Vec<u8>)>,
+        limit: Option<u64>,
+        wait: Duration,
+    ) -> Vec<(NodeId, Vec<u8>)> {
+        if let Some(event) = self.1.take() {
+            event();
+        }
+        self.0.exchange_jobs(orders, limit, wait)
+    }
+
+    fn warn(&mut self, text: &str) {
+        panic!("{text}");
+    }
+}
+
+/// A backup waits for a home that is down, and the order that brings the home back may lose commits that the last point has.
+#[test]
+fn an_order_during_a_backup_makes_it_copy_everything() {
+    let cluster = Cluster::start(1, 2);
+    let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));
+    count(&attach(folder), 7);
+    succeeds(folder, BACK_UP);
+    let order = || drop(succeeds(folder, "trust-disks on --cluster cluster.toml"));
+    let surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+    let reader = holdfast::backup::attach(cluster.cluster_file()).unwrap();
+    let taken =
+        holdfast::backup::folder::take(&reader, &mut Preceded(surveyor, Some(order)), &saved, &|_, _| {});
+    assert_eq!(taken.unwrap().base, None);
+    assert_contains(&succeeds(folder, BACK_UP), "the changes since point 2");
+
+    let target = Cluster::start(1, 2);
+    succeeds(target.folder(), &restore_words(&saved));
+    assert_eq!(count(&attach(target.folder()), 0), 7);
+}

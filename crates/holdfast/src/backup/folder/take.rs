@@ -84,7 +84,7 @@ fn make_passes(
     let mut base = last.as_ref().map(Point::number);
     let mut copy = last.map(|it| it.manifest);
     let mut limiter = Limiter::default();
-    let ordered_at = crew.muster();
+    let mut ordered_at = crew.muster();
     for passes in 1.. {
         let (taken_at, began) = (SystemTime::now(), Instant::now());
         // While it is open, the homes keep what they can of that moment.
@@ -97,8 +97,12 @@ fn make_passes(
         let task = Task::Copy(Pass { shelf, timeline, since, stamp });
         let jobs = (0..).zip(&stripes).map(|(stripe, parts)| Job { stripe, parts: parts.clone(), task });
         let outcomes = crew.run(jobs, progress)?;
+        let took = began.elapsed();
 
-        let (mut is_exact, mut is_valid, mut pass_bytes) = (true, true, 0);
+        // The pass may have waited for a home, and an order may have brought that back without commits that the earlier copy has.
+        ordered_at = crew.muster();
+        let mut is_valid = since == Time::ZERO || ordered_at == lineage.ordered_at;
+        let (mut is_exact, mut pass_bytes) = (true, 0);
         for (parts, outcome) in stripes.iter_mut().zip(outcomes) {
             let Outcome::Copied { part, is_exact: is_part_exact } = outcome else {
                 is_valid = false;
@@ -117,8 +121,7 @@ fn make_passes(
             return Ok(Taken { point, base, added_bytes, passes, has_limited_writes });
         }
         copy = Some(manifest).filter(|_| is_valid);
-        crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), began.elapsed())?;
-        crew.muster();
+        crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), took)?;
     }
     unreachable!("the passes are not counted out")
 }
