@@ -47,3 +47,7 @@ Each of the first four ran under its own seed and five others.
 
 Three more tests are new. One shows that an error names the root while that is missing, for a section and for a call. But 0.3.0 says the same of a section that has no stamp yet. So the case `error-names-the-root` has one, and fails there.
 The third holds the death of a machine to the 2 s, where stolen time makes its followers wait longer.
+
+## The late leader again, on cores of its own
+`4bc8684b` and 0.3.0 each ran the first five of those faults once, on six cores that nothing else used. Both passed. The slowest section under a late leader took 1.06 s, against 0.97 s.
+So the miss above takes crowded cores. There it is not explained, and was not run again after the fix.

@@ -200,6 +200,8 @@ impl<T> Notices<T> {
     /// Nobody waits for the answer, so it is asked for once.
     pub fn fetch_ahead(&mut self, home: HomeId, lines: Vec<Lines>, clock: &Clock, router: &mut Router) {
         if let Some(subscriber) = self.cache.subscriber().filter(|_| !lines.is_empty()) {
+            // The answer goes into this cache, but the try that asked may have had an earlier timeline's.
+            lines.iter().for_each(|lines| router.cache.lines.policy.expect(lines.page));
             router.send(home, HomeRequest::FetchAhead(Subscription { subscriber, lines }), clock);
         }
     }

@@ -656,3 +656,13 @@ fn at_level_2_no_recent_moment_outlasts_a_broken_link() {
     bench.wait(1);
     assert_eq!(Some(share()), recent());
 }
+
+/// Such a try has noted the page in a cache that is no longer in use.
+#[test]
+fn notices_are_heeded_for_what_a_try_of_an_earlier_timeline_has_fetched_ahead() {
+    let mut bench = Bench::new();
+    let cache = bench.0.borrow().coordinator.router.cache.clone();
+    assert!(!cache.lines.policy.may_have(3));
+    bench.tell(Note(News::FetchAhead(0, holdfast_wire::space::Lines { page: 3, mask: 1 })));
+    assert!(cache.lines.policy.may_have(3), "its changes would be passed over");
+}
