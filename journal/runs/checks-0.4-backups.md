@@ -26,9 +26,11 @@ Beside it ran `bench rewrite --ledger`, or a client that rewrites 32 MiB in orde
 | A failed backup harms no point | A full and a read-only folder gave the cause, and left nothing behind. |
 | Level 2 is refused | With nodes of `3d4daf35`, and with today's on their directories. |
 | `holdfast run` goes on with every commit | With over 64 MiB: after the run, all its processes, its backup, its workers or its nodes were killed in a save, and the run in a restore. Also in a copy of its folder, in a larger space, and in a folder that `3d4daf35` wrote. A smaller space was refused, and nothing was lost. |
+| No program outruns it, and the limit ends | With both fixes, a budget of 8 MiB and workers that mostly stood still, six backups limited writes and ended in four passes. Two were restored, and were exact. A program fell from about 50 MiB/s to 1 or 2, and was back within 4 s of a kill of the command. |
+| Only the operator names a folder | The files of a program and of a reader were refused. |
 | Any name will do | Folders with spaces, quotes and `$`. |
 
+`scripts/lint` passed, and so did the 15 tests of the stored samples.
+
 ## Not checked
-- No backup here came to limit writes. So that the limit ends after a kill was only read.
-- Who may have a node use a path was only read: the message takes the operator's rank.
 - More than one machine, a network file system, cold pages, and a user other than root.
