@@ -58,7 +58,8 @@ impl<P: Port> Try<P> {
         let is_wide = self.this.round_trips >= WIDE_AFTER;
         let mut needed = Vec::new();
         extents.retain(|extent| {
-            let came_ahead = self.this.scans.pages.remove(&extent.page).map(Lookup::Hit);
+            let came_ahead =
+                self.this.scans.pages_mut().and_then(|pages| pages.remove(&extent.page)).map(Lookup::Hit);
             match came_ahead.or(found.next()) {
                 Some(Lookup::Hit(bytes)) => drop(self.this.pinned.insert(extent.page, bytes)),
                 Some(Lookup::Hot) if !is_wide && self.this.reads.fetched(extent.page).1 == 0 => return true,
@@ -108,7 +109,10 @@ impl<P: Port> Try<P> {
                 pages.extend(run.filter(is_absent));
             }
         }
-        let is_held = |page| pinned.contains_key(&page) || self.this.scans.pages.contains_key(&page);
+        let is_held = |page| {
+            pinned.contains_key(&page)
+                || self.this.scans.pages().is_some_and(|pages| pages.contains_key(&page))
+        };
         pages.retain(|&page| !is_held(page) && self.shared.is_reachable(slot_map.home_of(page)));
         pages
     }
@@ -120,9 +124,11 @@ impl<P: Port> Try<P> {
         let bytes = Bytes::copy_from_slice(data.bytes);
         if !optional {
             self.this.pinned.insert(page, bytes.clone());
-        } else if self.this.scans.has_any() {
+        } else if self.this.scans.has_any()
+            && let Some(pages) = self.this.scans.pages_mut()
+        {
             // A full cache may have dropped it by the time that the scan gets there.
-            self.this.scans.pages.insert(page, bytes.clone());
+            pages.insert(page, bytes.clone());
         }
         let used = !optional && self.this.round_trips > WIDE_AFTER;
         self.this.slot_map.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);

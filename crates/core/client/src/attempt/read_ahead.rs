@@ -28,11 +28,31 @@ const MAX_SCANS: usize = 8;
 const MISSES_REMEMBERED: usize = 2 * MAX_SCANS;
 const FIRST_WINDOW_BYTES: usize = 32 << 10;
 
-/// What a try knows of its scans.
+/// What a try knows of its scans. Many tries may be open, and most never miss in a single read, so most of it is made late.
 #[derive(Default)]
 pub struct Scans {
     /// What the program is reading, if it has had to wait for that.
     pub wanted: Range<u64>,
+    seen: Option<Box<Seen>>,
+}
+
+impl Scans {
+    pub fn has_any(&self) -> bool {
+        self.seen.as_ref().is_some_and(|seen| !seen.scans.is_empty())
+    }
+
+    /// A read-only try's pages that have come ahead, as of its stamp.
+    pub fn pages(&self) -> Option<&FxHashMap<PageNo, Bytes>> {
+        Some(&self.seen.as_ref()?.pages)
+    }
+
+    pub fn pages_mut(&mut self) -> Option<&mut FxHashMap<PageNo, Bytes>> {
+        Some(&mut self.seen.as_mut()?.pages)
+    }
+}
+
+#[derive(Default)]
+struct Seen {
     /// Where the latest misses began that belong to no scan, oldest first.
     misses: SmallVec<[u64; MISSES_REMEMBERED]>,
     /// The one that missed last comes last.
@@ -40,8 +60,7 @@ pub struct Scans {
     window: Option<Box<Window>>,
     /// When the read ahead that is under way was asked for, and its bytes.
     asked: Option<(Now, usize)>,
-    /// A read-only try's pages that have come ahead, as of its stamp.
-    pub pages: FxHashMap<PageNo, Bytes>,
+    pages: FxHashMap<PageNo, Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -101,11 +120,7 @@ impl Scan {
     }
 }
 
-impl Scans {
-    pub fn has_any(&self) -> bool {
-        !self.scans.is_empty()
-    }
-
+impl Seen {
     /// Returns the scan to which the miss belongs. One may pass a `gap` without a miss.
     fn note_miss(&mut self, at: u64, len: u64, gap: u64) -> Option<&mut Scan> {
         let scan = match self.scans.iter().rposition(|scan| scan.leads_to(at, len, gap)) {
@@ -135,10 +150,13 @@ impl<P: Port> Try<P> {
     pub(super) fn lines_ahead(&mut self) -> Vec<Lines> {
         // A read-only try's second miss in a run may bring the rest of that.
         let gap = if self.mode() == Mode::ReadOnly { RUN_BYTES } else { NEAR_BYTES };
-        let scans = &mut self.this.scans;
-        let Range { start, end } = std::mem::take(&mut scans.wanted);
+        let Range { start, end } = std::mem::take(&mut self.this.scans.wanted);
+        if start >= end {
+            return Vec::new();
+        }
+        let scans = self.this.scans.seen.get_or_insert_default();
         let most_bytes = scans.window.as_ref().map_or(FIRST_WINDOW_BYTES, |window| window.bytes());
-        let Some(scan) = (start < end).then(|| scans.note_miss(start, end - start, gap)).flatten() else {
+        let Some(scan) = scans.note_miss(start, end - start, gap) else {
             return Vec::new();
         };
         let ranges = scan.extend(end - start, most_bytes as u64);
@@ -151,7 +169,7 @@ impl<P: Port> Try<P> {
         if !self.has_room_to_fetch(bytes) {
             return Vec::new();
         }
-        self.this.scans.asked = Some((self.port.now(), bytes));
+        self.this.scans.seen.get_or_insert_default().asked = Some((self.port.now(), bytes));
         lines
     }
 
@@ -204,10 +222,11 @@ impl<P: Port> Try<P> {
     /// Call with the answers of each fetch.
     #[inline]
     pub(super) fn keep_lines_ahead(&mut self, questions: &[Question]) {
-        let Some((asked_at, bytes)) = self.this.scans.asked.take() else { return };
+        let Some(seen) = &mut self.this.scans.seen else { return };
+        let Some((asked_at, bytes)) = seen.asked.take() else { return };
         let timers = self.shared.timers;
         let first = || Window::with(MAX_FETCH_BYTES, &timers).down_to(FIRST_WINDOW_BYTES);
-        let window = self.this.scans.window.get_or_insert_with(|| Box::new(first()));
+        let window = seen.window.get_or_insert_with(|| Box::new(first()));
         match questions.iter().all(|question| question.answer.is_some()) {
             true => window.note_step(bytes, self.port.now().saturating_sub(asked_at), timers.outage),
             false => window.halve(),
@@ -240,7 +259,7 @@ mod tests {
 
     /// How many of these reads of eight bytes miss, and how many bytes are asked for ahead.
     fn cost(reads: impl Iterator<Item = u64>) -> (usize, u64) {
-        let (mut scans, mut at_hand) = (Scans::default(), std::collections::BTreeSet::new());
+        let (mut scans, mut at_hand) = (Seen::default(), std::collections::BTreeSet::new());
         let (mut misses, mut bytes) = (0, 0);
         for at in reads {
             if at_hand.insert(at / 64) {

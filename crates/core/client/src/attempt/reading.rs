@@ -191,7 +191,8 @@ impl<P: Port> Try<P> {
     }
 
     fn held_bytes(&self) -> usize {
-        self.this.reads.held_bytes + (self.this.pinned.len() + self.this.scans.pages.len()) * PAGE_BYTES
+        self.this.reads.held_bytes
+            + (self.this.pinned.len() + self.this.scans.pages().map_or(0, |pages| pages.len())) * PAGE_BYTES
     }
 
     #[inline]
@@ -215,7 +216,7 @@ impl<P: Port> Try<P> {
             Mode::Writing => self.this.reads.drop_pieces(),
             Mode::ReadOnly => {
                 self.this.pinned.clear();
-                self.this.scans.pages.clear();
+                self.this.scans.pages_mut().into_iter().for_each(|pages| pages.clear());
                 self.this.reads.clear();
                 self.this.forgot_reads = true;
             }
