@@ -120,6 +120,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [slow-machines](decisions/slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [congestion](decisions/congestion.md): how overload fed itself, and the window that ends it
 - [overload](decisions/overload.md): why sections took over 2 s with no fault, and what a retry costs
+- [linked-data-in-turn](runs/linked-data-in-turn.md): busy queues and cold trees on DISTANT, in turn with release 0.3.0
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat

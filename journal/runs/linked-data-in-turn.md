@@ -1,0 +1,15 @@
+# Linked data, in turn with release 0.3.0
+
+`4bc8684b` against `3d4daf35` on 32 cores, without a profile. [Performance](../../docs/reference/performance.md#this-release) has the commands. Every run verified. *Stolen* is what the host took from all cores during the command.
+
+| | | a second | median, ms | p99, ms | slowest, s | stolen, s |
+|---|---|---|---|---|---|---|
+| `queues --calls` | before | 3,531; 3,422; 3,805 | 156; 124; 131 | 20,972; 29,098; 22,020 | 34; 43; 56 | 48; 12; 5 |
+| | after | 12,211; 18,380; 14,951 | 385; 274; 315 | 991; 520; 811 | 3.3; 1.2; 2.3 | 230; 17; 148 |
+| cold `trees` | before | 1,479; 1,486; 1,444 | 332; 303; 344 | 2,163; 2,228; 2,228 | 2.7; 2.8; 2.7 | 26; 17; 20 |
+| | after | 1,867; 1,890; 1,890 | 78; 77; 77 | 1,901; 1,737; 1,786 | 2.4; 2.2; 2.3 | 22; 1; 4 |
+| `bench/box --seconds 5` in memory | before | 71,822; 45,428; 72,266 | 8.3; 12.8; 8.3 | 17; 31; 17 | 0.04; 0.07; 0.04 | 3; 55; 2 |
+| | after | 75,801; 57,833; 75,247 | 7.8; 10.0; 7.9 | 16; 24; 16 | 0.03; 0.06; 0.03 | 1; 47; 2 |
+
+- **No call starves any more,** and the rate does not decay. But it is 4.2 times the old one by the medians, and 5.4 in the one quiet round, where the aim is 7. That is no more than before the executor's misses were cut.
+- **`trees` is warm after two seconds:** from the third on, no section took over 243 ms. Its first second still misses the 2 s.
