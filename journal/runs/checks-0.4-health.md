@@ -51,3 +51,8 @@ The third holds the death of a machine to the 2 s, where stolen time makes its f
 ## The late leader again, on cores of its own
 `4bc8684b` and 0.3.0 each ran the first five of those faults once, on six cores that nothing else used. Both passed. The slowest section under a late leader took 1.06 s, against 0.97 s.
 So the miss above takes crowded cores. There it is not explained, and was not run again after the fix.
+
+## The timed tests beside the rest of `make test`
+`programs_go_round_a_closed_port` and `the_promises_hold_through_the_operators_mistakes` missed the 2 s by up to 0.17 s in one full run of two. Both missed it within the same few seconds, on six cores of their own.
+The first made 3,990 sections in its second fault there. Alone it made 24,000, and the slowest took 0.3 s, as with 0.3.0. So the other steps took most of its time; we did not find how. The timed tests now run last, and alone.
+Nothing in them has changed. We have not ruled out that 0.3.0 bears such crowding better.
