@@ -42,7 +42,7 @@ typedef enum hf_status {
   HF_INVALID = 5,     /* bad argument, address outside the space, double free, section too large */
   HF_NO_SPACE = 6,    /* the space is full, or a home's memory or disk */
   HF_DENIED = 7,      /* the cluster file's key is refused, or does not allow this */
-  HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
+  HF_FORGOTTEN = 8,   /* too old to know whether it took effect; never a guess */
   HF_CANCELLED = 9,   /* for a body to return from hf_run: drop the writes, and do not retry */
   HF_EXPIRED = 10,    /* a snapshot is too old, or the nodes have dropped its state: take another */
   HF_LAPSED = 11      /* a claim on a job has ended, so the try saved nothing: drop the result */
@@ -195,7 +195,8 @@ hf_section_id hf_id(const hf_section *section);
  * HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
  * again. HF_FORGOTTEN: not within 2 minutes of the try, nor, for the tries of a fenced node's
  * last 2 minutes, within a day, nor while a live process that got HF_UNKNOWN for it has not yet
- * been able to learn the answer, however long the outage. */
+ * been able to learn the answer, however long the cluster's outage. But a day after a process's
+ * fence its decided tries are forgotten, even if it was only paused or cut off. */
 hf_status hf_outcome(hf_space *space, hf_section_id id);
 
 /* Runs body and commits, retrying on HF_CONFLICT and HF_FENCED and settling a lost answer,
@@ -261,8 +262,9 @@ hf_status hf_define_shared(hf_space *space, const char *name, hf_procedure proce
  * HF_OK: it took effect exactly once, between this call and its return, and `output` is from that
  * run, whichever processes died meanwhile. Any other status: it had no effect, took none from the
  * calls beside it, and left `output` alone. It never returns HF_UNKNOWN: it waits until it has
- * committed or never can, past the timeout if need be. (Only a second copy of
- * the process can lose that answer, and HF_FORGOTTEN then says so.) The caller must have defined
+ * committed or never can, past the timeout if need be. (Only a second copy of the process, or one
+ * that was cut off for over a day, can lose that answer. HF_FORGOTTEN then says that the call
+ * may have taken effect.) The caller must have defined
  * the procedure itself. Inside a procedure, hf_begin, hf_commit, hf_retry, hf_run and hf_call are HF_INVALID, and
  * hf_prefetch need not wait. */
 hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,

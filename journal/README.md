@@ -29,6 +29,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [earlier-work](decisions/earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
 - [commit-by-term](decisions/commit-by-term.md): a prepare names a term, so a "no" needs no log
 - [outcomes-in-doubt](decisions/outcomes-in-doubt.md): keeping an answer for as long as its program may want it
+- [expiry](decisions/expiry.md): dropping all that a program has left, a day after its fence
 - [calls-exactly-once](decisions/calls-exactly-once.md): a call has one witness, whose log decides that it ran once
 - [batches-side-by-side](decisions/batches-side-by-side.md): independent batches of calls in flight together, a cheaper call, and keys
 - [calls-on-linked-data](decisions/calls-on-linked-data.md): why calls on linked queues collapsed between machines: late calls were declined, and calls that join two queues stalled both

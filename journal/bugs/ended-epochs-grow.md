@@ -13,6 +13,8 @@ status: fixed
 
 Only memory is looked at. A disk that something else has filled must not shut all programs out. A new leader of the root may admit those that ask before it has the other nodes' first reports.
 
+Since level 3 they [expire after a day](../decisions/expiry.md), so it takes a day's programs to get there.
+
 **Test.** `epochs::a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed`, in the simulator's suite. It replaces a test of the witness's table alone, which could not see a refusal.
 
 **Cost.** At that point no program attaches, and none rejoins after a fence, until the node has more memory, is stopped, or an attached program frees data. One small node is enough for that. [A backup is let in](full-node-refuses-backups.md). They get `HF_UNAVAILABLE`. Reports and statuses have one more field.

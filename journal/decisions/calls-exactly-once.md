@@ -46,7 +46,7 @@ Now the executor lends its own lease, if its view is as new as that lease and fe
 - **That acknowledgements of an unknown epoch can wait** until the view has it. At a home that cannot hear the root, results would have piled up for as long as that lasted.
 
 ## What cannot be had
-- A witness cannot tell a dead caller from one that is cut off. So the results that a dead process had not acknowledged stay for good: those of its calls in flight, and of its last 250 ms.
+- A witness cannot tell a dead caller from one that is cut off. So the results that a dead process had not acknowledged stay [for a day](expiry.md): those of its calls in flight, and of its last 250 ms.
 - A copy of a program may ask about an id that the other copy has acknowledged, and a witness that was forced on may have lost a commit. Neither "it ran" nor "it did not" can be said
   then, and the call ends as `HF_FORGOTTEN`.
 - A new leader cannot know whether the executor that had a call still lives, so [it counts as lost](../bugs/crash-kills-executors.md).

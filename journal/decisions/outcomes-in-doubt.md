@@ -47,3 +47,5 @@ are. That is not built, and would bound nothing, since crashes cost far more: 1.
 
 So a ledger whose day is over is now kept encoded, and opened again only for a late acknowledgement or a closed id. With 100,000 epochs that crashed with one of five commits unacknowledged, that takes 98 bytes of memory each, and 28 in a checkpoint,
 which is encoded in 10 ms. A crash a minute is then 52 MB a year. Packing them in blocks like the bounds would save perhaps half again, but each one that is added would mean decoding and encoding its 255 neighbours. It is still not bounded, for the reason above.
+
+Level 3 gives up the promise for a program that is away for over a day, and [bounds all of this](expiry.md).

@@ -35,6 +35,10 @@ pub enum Rule {
     RecordedCallIsNotAdmitted,
     /// Nor does one whose record has been acknowledged and dropped.
     AcknowledgedCallIsNotAdmitted,
+    /// Once the caller's epoch has expired and its record is gone, the witness says "forgotten", and neither admits nor closes the call.
+    ExpiredCallIsForgotten,
+    /// An epoch does not expire while one of its calls is in a prepared batch.
+    PreparedCallDoesNotExpire,
     /// The caller hears that its call is closed only once that is durable.
     ClosureIsToldFromTheLog,
     /// The caller gets a result only once the batch's decision is known.
@@ -84,6 +88,11 @@ pub enum Outcome {
     Returned(BatchNo),
     /// Declined or withdrawn. The caller may run it again, or report that it had no effect.
     Closed,
+    /// It may have taken effect, and never will again. The caller is not told which.
+    Forgotten {
+        /// Whether it had by then.
+        had_committed: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -93,6 +102,7 @@ enum Command {
     Abort(BatchNo),
     Close,
     Acknowledge,
+    Expire,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -135,6 +145,7 @@ struct Ledger {
     undecided: Vec<BatchNo>,
     record: Option<Outcome>,
     is_acknowledged: bool,
+    is_expired: bool,
 }
 
 /// What is lost in a failover.
@@ -198,6 +209,8 @@ pub enum Step {
     LearnFence(Home),
     /// A try that began after the fence raises a home's clock.
     PassFence(Home),
+    /// A day has passed since the fence, by the witness's count.
+    Expire,
 }
 
 impl Scope {
@@ -220,6 +233,11 @@ impl World {
 
     /// Returns whether the call has ended.
     fn answer_from_ledger(&mut self, scope: &Scope) -> bool {
+        if self.ledger.is_expired && scope.has(Rule::ExpiredCallIsForgotten) {
+            let had_committed = self.committed().next().is_some();
+            self.answer(Outcome::Forgotten { had_committed });
+            return true;
+        }
         match self.ledger.record {
             Some(outcome) if scope.has(Rule::RecordedCallIsNotAdmitted) => {
                 self.answer(outcome);
@@ -329,6 +347,11 @@ impl World {
                 ledger.record = None;
                 ledger.is_acknowledged = true;
             }
+            Command::Expire => {
+                ledger.record = None;
+                ledger.is_acknowledged = false;
+                ledger.is_expired = true;
+            }
         }
     }
 
@@ -342,6 +365,8 @@ impl World {
     fn fail_over(&mut self, scope: &Scope) {
         self.failovers += 1;
         self.leader = Leader::default();
+        // Its view may be older than its predecessor's.
+        self.heard[Home::Witness as usize].is_fenced = false;
         if scope.has(Rule::PreparedCallsAreInherited) {
             self.leader.prepared = self.ledger.undecided.clone();
         }
@@ -357,6 +382,7 @@ impl World {
         match answer {
             Outcome::Returned(batch) => self.batches[usize::from(batch)].has_committed(),
             Outcome::Closed => self.committed().next().is_none(),
+            Outcome::Forgotten { had_committed } => self.committed().next().is_some() == had_committed,
         }
     }
 }
@@ -392,6 +418,9 @@ impl Model for Scope {
         let is_acknowledged = ledger.is_acknowledged || leader.log.contains(&Command::Acknowledge);
         offer(!world.answers.is_empty() && !is_acknowledged, Step::Acknowledge);
         offer(self.fence, Step::Fence);
+        let is_expired = ledger.is_expired || leader.log.contains(&Command::Expire);
+        let is_spared = !leader.prepared.is_empty() && self.has(Rule::PreparedCallDoesNotExpire);
+        offer(world.heard[Home::Witness as usize].is_fenced && !is_expired && !is_spared, Step::Expire);
         for home in [Home::Witness, Home::Other] {
             offer(world.is_fenced, Step::LearnFence(home));
             offer(world.is_fenced, Step::PassFence(home));
@@ -419,6 +448,7 @@ impl Model for Scope {
             Step::Apply => world.apply(self),
             Step::FailOver => world.fail_over(self),
             Step::Acknowledge => world.leader.log.push(Command::Acknowledge),
+            Step::Expire => world.leader.log.push(Command::Expire),
             Step::Fence => world.is_fenced = true,
             Step::LearnFence(home) => world.heard[home as usize].is_fenced = true,
             Step::PassFence(home) => world.heard[home as usize].is_clock_past = true,

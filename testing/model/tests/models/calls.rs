@@ -32,6 +32,8 @@ mod once {
             (Rule::ClosingCallIsNotAdmitted, CALLER_IS_TOLD_THE_TRUTH),
             (Rule::RecordedCallIsNotAdmitted, AT_MOST_ONE_RUN_COMMITS),
             (Rule::AcknowledgedCallIsNotAdmitted, CALLER_IS_TOLD_THE_TRUTH),
+            (Rule::ExpiredCallIsForgotten, CALLER_IS_TOLD_THE_TRUTH),
+            (Rule::PreparedCallDoesNotExpire, CALLER_IS_TOLD_THE_TRUTH),
             (Rule::ClosureIsToldFromTheLog, CALLER_IS_TOLD_THE_TRUTH),
             (Rule::ResultAwaitsTheDecision, CALLER_IS_TOLD_THE_TRUTH),
             (Rule::WitnessChecksTheCaller, FENCED_CALL_COMES_FIRST),

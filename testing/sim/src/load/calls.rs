@@ -141,6 +141,8 @@ impl Caller {
                 let output = program.books.borrow().runs[run].record.clone();
                 program.record(plan.returned(output.expect("a run that was stopped has no output"), now));
             }
+            // It may have taken effect, like the call of a process that has died. The oracle judges whether it was too soon.
+            Err(Failure::Forgotten) => {}
             Err(_) => program.record([plan.failed(checker::Failure::Unavailable, now)]),
         }
     }

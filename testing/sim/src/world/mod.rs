@@ -244,12 +244,12 @@ impl World {
         let mut world = World {
             machines: setup.layout.nodes.iter().map(|_| Machine::new(&setup, &mut rng)).collect(),
             network: Network::new(setup.latency, setup.jitter),
+            books: Rc::new(RefCell::new(Books { day: setup.day(), ..Books::default() })),
             setup,
             rng,
             coverage: Coverage::default(),
             trace: Trace::default(),
             traffic: None,
-            books: Rc::default(),
             now: 0,
             queue: BinaryHeap::new(),
             events: slab::Slab::new(),

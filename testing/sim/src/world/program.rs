@@ -43,6 +43,8 @@ pub struct Books {
     pub slowest_brisk_reader: Micros,
     /// How many threads were started to run a single section.
     pub extra_threads: u16,
+    /// How long a witness must keep a fenced program's outcomes.
+    pub day: Micros,
     /// The load is to finish its sections and begin no more.
     pub closing: bool,
 }

@@ -1,4 +1,4 @@
-//! Commits whose answers were lost: the outcome is kept for as long as the program has not learnt it.
+//! Commits whose answers were lost: the outcome is kept for as long as the program has not learnt it, up to a day after its fence.
 
 use std::time::Duration;
 
@@ -6,17 +6,27 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::Death;
 use holdfast_sim::{Micros, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryId;
+use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::outcome::Outcome::{self, Aborted, Committed, Forgotten};
 use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
 
 /// A witness counts a day in 150 steps.
-const QUICK_AGE_STEP: Duration = Duration::from_millis(100);
+pub const QUICK_AGE_STEP: Duration = Duration::from_millis(100);
 pub const QUICK_DAY: Micros = 16 * SECOND;
 
 pub fn stage_with_quick_days() -> (World, Peer, Peer) {
     stage_with(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) })
+}
+
+/// No epoch expires at level 2.
+pub fn at_level_2(setup: Setup) -> Setup {
+    Setup { levels: Levels { oldest: Level::SECOND, newest: Level::SECOND }, ..setup }
+}
+
+pub fn stage_with_quick_days_at_level_2() -> (World, Peer, Peer) {
+    stage_with(at_level_2(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) }))
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Outcome {
@@ -127,7 +137,7 @@ fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
 #[test]
 fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
     for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
-        let (mut world, a, b) = stage_with_quick_days();
+        let (mut world, a, b) = stage_with_quick_days_at_level_2();
         let earlier = commit_at_home_0(&mut world, a);
         let mut attempt = write_both(&mut world, a);
         let id = attempt.id();
@@ -152,10 +162,48 @@ fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
     }
 }
 
+#[test]
+fn at_level_3_it_lasts_for_a_day_after_the_fence_and_is_then_forgotten() {
+    for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
+        let (mut world, a, b) = stage_with_quick_days();
+        let mut attempt = write_both(&mut world, a);
+        let id = attempt.id();
+        world.intercept(move |envelope| if arrives { is_yes(envelope) } else { is_prepare(envelope, 0) });
+        let commit = world.spawn(a, async move |_| attempt.commit_and_settle().await);
+        world.run_for(SECOND / 100);
+        let links = world.isolate(&[a]);
+        assert!(!world.stop_intercepting().is_empty());
+        assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().is_fenced(id.epoch)));
+        world.run_for(world.setup.day());
+        assert_eq!(ask(&mut world, b, id), outcome);
+        world.run_for(QUICK_DAY / 2);
+        fail_over(&mut world, 0);
+        assert_eq!(ask(&mut world, b, id), Forgotten);
+        world.mend(&links);
+        assert_eq!(world.finish(commit), Err(Failure::Forgotten));
+        assert_eq!(read(&mut world, a, [X, Y]), Ok([u64::from(arrives); 2]));
+        let later = commit_at_home_0(&mut world, a);
+        assert_eq!(ask(&mut world, b, later), Committed);
+    }
+}
+
+#[test]
+fn an_owners_day_does_not_run_while_its_try_is_undecided() {
+    let (mut world, a, _) = stage_with_quick_days();
+    let id = leave_in_doubt_at_home_1(&mut world, a);
+    let links = world.isolate(&[a]);
+    world.run_for(3 * QUICK_DAY);
+    start_all(&mut world, [3, 4]);
+    await_whole(&mut world);
+    world.run_for(QUICK_DAY / 2);
+    world.mend(&links);
+    assert_eq!(ask(&mut world, a, id), Committed);
+}
+
 /// As in `hf_run` with a long timeout.
 #[test]
 fn a_commit_that_waits_for_days_gets_its_answer() {
-    let (mut world, a, _) = stage_with_quick_days();
+    let (mut world, a, _) = stage_with_quick_days_at_level_2();
     world.intercept(is_yes);
     let commit = world.spawn(a, async move |mut program| {
         program.timeout = Duration::from_secs(3600);

@@ -11,6 +11,7 @@ use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{GroupId, Message, Peer};
 
+use crate::doubts::{QUICK_AGE_STEP, QUICK_DAY, at_level_2};
 use crate::stage::*;
 
 const HOMES: u64 = 8;
@@ -63,7 +64,7 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
         gives_notice: false,
         ..Setup::new(3, HOMES as u32, 3)
     };
-    let (mut world, doubter, resident) = stage_with(setup);
+    let (mut world, doubter, resident) = stage_with(at_level_2(setup));
     world.oracle = None;
     write_at_every_home(&mut world, resident);
     let mut attempt = write_both(&mut world, doubter);
@@ -115,6 +116,34 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
     assert!(joins(&mut world, doubter));
 }
 
+/// At level 2 these nodes refuse programs after a hundred or so. Each crashes before it can acknowledge its outcomes.
+#[test]
+fn programs_may_come_and_go_for_ever() {
+    let setup = Setup {
+        memory_budget_bytes: BUDGET_BYTES as usize,
+        memory_limit_bytes: BUDGET_BYTES + (192 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10,
+        age_step: Some(QUICK_AGE_STEP),
+        gives_notice: false,
+        ..Setup::new(3, HOMES as u32, 3)
+    };
+    let (mut world, resident, _) = stage_with(setup);
+    world.oracle = None;
+    write_at_every_home(&mut world, resident);
+    let free_pages = |world: &World| world.node(0).unwrap().status(false).fullness.free_pages;
+    let before = free_pages(&world);
+    world.intercept(is_acknowledgement);
+    for nth in 0..400 {
+        let peer = world.attach();
+        assert!(joins(&mut world, peer), "program {nth} is refused");
+        write_at_every_home(&mut world, peer);
+        world.detach(peer);
+        world.run_for(SECOND / 4);
+    }
+    assert!(free_pages(&world) + 8 < before);
+    world.run_for(2 * QUICK_DAY);
+    assert!(free_pages(&world) + 1 >= before, "{} pages of {before} are free", free_pages(&world));
+}
+
 /// No leader lasts for a step, and no node does either.
 #[test]
 fn ended_epochs_are_packed_although_all_nodes_keep_restarting() {
@@ -155,7 +184,7 @@ fn with_one_node_full_of_outcomes() -> World {
         gives_notice: false,
         ..Setup::new(3, HOMES as u32, 3)
     };
-    let (mut world, a, b) = stage_with(setup);
+    let (mut world, a, b) = stage_with(at_level_2(setup));
     world.oracle = None;
     write_at_every_home(&mut world, a);
     [a, b].into_iter().for_each(|peer| world.detach(peer));

@@ -27,6 +27,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::BatchReturnsAnyCall => calls::traps::a_batch_that_comes_after_its_call_was_withdrawn_is_refused,
         Bug::PreparedCallClosed => calls::traps::a_call_in_a_prepared_batch_outlasts_its_timeout,
         Bug::PreparedCallsLostOnFailover => calls::traps::a_new_witness_knows_the_calls_of_a_prepared_batch,
+        Bug::ExpiredEpochLooksUnused => calls::leftovers::a_caller_that_was_away_for_a_day_is_not_told_no,
         Bug::CallForgottenWithItsRecord => calls::traps::a_repeat_is_refused_after_the_record_is_gone,
         Bug::CallerFenceIgnored => calls::traps::a_callers_fence_stops_a_batch_at_every_participant,
         Bug::CallerLeaseIgnored => calls::traps::so_it_does_at_one_that_cannot_hear_the_root,

@@ -23,7 +23,7 @@ use crate::port::{CallNews, Done, Failure, NewCall};
 
 /// A witness is polled early once so many calls have ended, so that it need not keep their results.
 const ENDED_CALLS_PER_POLL: usize = 256;
-/// Or once their results come to this. If the process then exits without a word, the witness keeps them for good.
+/// Or once their results come to this. If the process then exits without a word, the witness keeps them for a day.
 const RESULT_BYTES_PER_POLL: usize = 32 << 10;
 /// For a call that has not been sent, and is to be under the next epoch.
 const WITHDRAWN: CallNews = CallNews::Void { has_timed_out: false, lost_executors: 0 };
@@ -243,7 +243,7 @@ impl<T> SentCalls<T> {
         }
     }
 
-    /// The process is about to end, and what it has not acknowledged would be kept for good.
+    /// The process is about to end, and what it has not acknowledged would be kept for a day.
     pub fn leave(&mut self, clock: &Clock, router: &mut Router) {
         let busy = self.accounts.values_mut().filter(|account| !account.is_idle());
         busy.for_each(|account| account.poll(clock, router));

@@ -2,7 +2,7 @@
 //!
 //! A call that has a record here can never be in another batch. The record goes as soon as the caller has acknowledged it,
 //! since results are large. Its serial then joins the epoch's acknowledged set, which is small and refuses repeats just as well.
-//! A record that is not acknowledged stays for good, because a caller that is cut off cannot be told from a dead one.
+//! A record that is not acknowledged stays until its epoch [expires](super::expiry), because a caller that is cut off cannot be told from a dead one.
 //! So the records are bounded where they come in: past a share of the memory, new calls are declined.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use holdfast_wire::message::Return;
 use holdfast_wire::serials::Serials;
 use serde::{Deserialize, Serialize};
 
+use super::expiry::Expiry;
 use super::outcomes::{Bounds, STEPS_TO_FORGET, Weight};
 
 /// Beyond its result.
@@ -46,7 +47,8 @@ pub enum Closure {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Known<'a> {
     Record(&'a Record),
-    Acknowledged,
+    /// It was acknowledged, or its epoch has expired.
+    Forgotten,
 }
 
 /// One epoch's calls.
@@ -86,10 +88,10 @@ impl CallLedger {
     /// None: the call has neither committed nor been closed.
     pub fn find(&self, epoch: Epoch, serial: u64) -> Option<Known<'_>> {
         let Some(account) = self.by_epoch.get(&epoch) else {
-            return (serial < self.spent.get(epoch)).then_some(Known::Acknowledged);
+            return (serial < self.spent.get(epoch)).then_some(Known::Forgotten);
         };
         if account.acknowledged.contains(serial) && !planted(Bug::CallForgottenWithItsRecord) {
-            return Some(Known::Acknowledged);
+            return Some(Known::Forgotten);
         }
         account.records.get(&serial).map(|record| Known::Record(record.get()))
     }
@@ -164,6 +166,13 @@ impl CallLedger {
         });
     }
 
+    pub fn expire(&mut self, expiry: &Expiry) {
+        self.by_epoch.retain(|&epoch, _| !expiry.covers(epoch));
+        let records = self.by_epoch.values().flat_map(|account| account.records.values());
+        self.record_bytes = records.map(|it| it.peek().bytes()).sum();
+        self.spent.expire(expiry);
+    }
+
     /// For each epoch, its acknowledged calls and how many records it has. Cheap enough to compare replicas by.
     pub fn summary(&self) -> impl Iterator<Item = (Epoch, &Serials, usize)> {
         self.by_epoch.iter().map(|(&epoch, account)| (epoch, &account.acknowledged, account.records.len()))
@@ -216,7 +225,7 @@ mod tests {
         assert!(ledger.has_acknowledged(1, &ended));
         commit(&mut ledger, 1, 2);
         assert_eq!(Vec::from_iter(ledger.by_epoch[&1].records.keys().copied()), [1, 4]);
-        assert_eq!([2, 5].map(|serial| ledger.find(1, serial)), [Some(Known::Acknowledged), None]);
+        assert_eq!([2, 5].map(|serial| ledger.find(1, serial)), [Some(Known::Forgotten), None]);
     }
 
     #[test]
@@ -233,8 +242,8 @@ mod tests {
         assert!(has_record(&ledger, in_doubt, 0));
         assert_eq!(ledger.record_bytes, RECORD_BYTES + b"result".len());
         assert!(ledger.has_acknowledged(fetched, &Serials::below(1)));
-        assert_eq!([0, 1].map(|serial| ledger.find(fetched, serial)), [Some(Known::Acknowledged), None]);
+        assert_eq!([0, 1].map(|serial| ledger.find(fetched, serial)), [Some(Known::Forgotten), None]);
         ledger.close(fetched, 1, Closure::Withdrawn);
-        assert_eq!(ledger.find(fetched, 0), Some(Known::Acknowledged), "a spent account is opened as it was");
+        assert_eq!(ledger.find(fetched, 0), Some(Known::Forgotten), "a spent account is opened as it was");
     }
 }

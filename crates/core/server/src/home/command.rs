@@ -66,6 +66,11 @@ pub enum Command<O = Ops> {
     /// Alone in its entry, so that a follower can tell.
     Step(Step),
     Progress(Progress),
+    /// One step of [`Expiry`](super::expiry::Expiry). Level 3.
+    Expire {
+        live: Vec<Epoch>,
+        next_epoch: Epoch,
+    },
 }
 
 /// A wide try has committed at `time`. Its first so many ops are enacted, and it stays prepared with the rest.

@@ -1,7 +1,7 @@
 //! What a home remembers of decided tries, and when it may forget.
 //!
 //! As a witness it keeps one bit for each try, for programs that ask, until some time after the try's coordinator has
-//! acknowledged it. As a participant it keeps each commit's time, for the other participants, until none of them can need it.
+//! acknowledged it, or until its epoch [expires](super::expiry). As a participant it keeps each commit's time, for the other participants, until none of them can need it.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,8 @@ use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+
+use super::expiry::Expiry;
 
 /// A day, and an hour of slack.
 pub const STEPS_TO_FORGET: u32 = 150;
@@ -126,7 +128,7 @@ impl Ledger {
 
 /// All that is left of the ledgers that are spent: each one's bound, below which everything is forgotten.
 ///
-/// None may ever be dropped. A program that is cut off may still ask about a try that never got here, and only the bound tells
+/// None may be dropped before its epoch expires, which it never does at level 2. A program that is cut off may still ask about a try that never got here, and only the bound tells
 /// that one from its forgotten commits. So they are packed, in two or three bytes each.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bounds(BTreeMap<u64, Kept<Vec<u8>>>);
@@ -158,8 +160,24 @@ impl Bounds {
         let (block, place) = Bounds::locate(epoch);
         let mut bounds = self.unpack(block);
         bounds.insert(place, bound);
+        self.pack(block, &bounds);
+    }
+
+    pub fn expire(&mut self, expiry: &Expiry) {
+        for block in Vec::from_iter(self.0.keys().copied()) {
+            let mut bounds = self.unpack(block);
+            bounds.retain(|&place, _| !expiry.covers(block << u8::BITS | Epoch::from(place)));
+            if bounds.is_empty() {
+                self.0.remove(&block);
+            } else {
+                self.pack(block, &bounds);
+            }
+        }
+    }
+
+    fn pack(&mut self, block: u64, bounds: &BTreeMap<u8, u64>) {
         let mut packed = Vec::new();
-        encode(&bounds, &mut packed);
+        encode(bounds, &mut packed);
         packed.shrink_to_fit();
         self.0.insert(block, Kept::new(packed));
     }
@@ -220,7 +238,7 @@ pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
     /// Those of ended epochs whose day is not over, each with its steps. They are seldom asked about, and a tenth as large encoded.
     resting: BTreeMap<Epoch, (u32, Packed)>,
-    /// Those whose day is over, but which have tries in doubt. A crash leaves one for good, so they are kept encoded.
+    /// Those whose day is over, but which have tries in doubt. At level 2 a crash leaves one for good, so they are kept encoded.
     dormant: BTreeMap<Epoch, Packed>,
     spent: Bounds,
     /// Apart from the ledgers, since there may be too many to unpack for each question.
@@ -334,6 +352,15 @@ impl Ledgers {
         if forgets {
             self.salts.forget(acks.epoch, &acks.expired);
         }
+    }
+
+    pub fn expire(&mut self, expiry: &Expiry) {
+        self.by_epoch.retain(|&epoch, _| !expiry.covers(epoch));
+        self.resting.retain(|&epoch, _| !expiry.covers(epoch));
+        self.dormant.retain(|&epoch, _| !expiry.covers(epoch));
+        self.spent.expire(expiry);
+        self.salts.blocks.retain(|&(epoch, _), _| !expiry.covers(epoch));
+        self.salts.count = self.salts.blocks.values().map(Vec::len).sum();
     }
 
     /// Every epoch below `next_epoch` that is not `live` has ended.

@@ -94,7 +94,8 @@ impl State {
         let ownership_table = self.books.ownership_table.changed().map(|ownership| hash_of(&ownership));
         let calls = self.books.calls.summary().map(|account| hash_of(&account));
         let rest = (&self.books.ceiling, self.books.sealed_in, &self.books.calendar);
-        tries.chain(ownership_table).chain(calls).fold(hash_of(&rest), u64::wrapping_add)
+        let expiry = self.books.expiry.has_begun().then(|| hash_of(&self.books.expiry));
+        tries.chain(ownership_table).chain(calls).chain(expiry).fold(hash_of(&rest), u64::wrapping_add)
     }
 }
 

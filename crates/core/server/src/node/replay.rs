@@ -22,7 +22,7 @@ pub(super) fn set_ration(machine: &mut Machine, ration: Option<Ration>) {
 /// The latest epoch that any of the homes remembers.
 pub(super) fn recalled_epoch<'a>(machines: impl Iterator<Item = &'a mut Machine>) -> Epoch {
     let homes = machines.filter_map(Machine::as_home);
-    homes.map(|home| home.state.get().books.ledgers.late_epoch()).max().unwrap_or_default()
+    homes.map(|home| home.state.get().books.late_epoch()).max().unwrap_or_default()
 }
 
 impl Node {

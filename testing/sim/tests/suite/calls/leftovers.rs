@@ -5,6 +5,7 @@ use holdfast_sim::world::Death;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN};
 
 use super::*;
+use crate::doubts::{QUICK_AGE_STEP, QUICK_DAY, stage_with_quick_days};
 
 const RESULT_BYTES: usize = 60 << 10;
 
@@ -72,9 +73,65 @@ fn results_that_nobody_fetches_are_bounded_and_none_is_dropped() {
     assert!(grown_bytes(&world, before) < 2 << 20, "{} bytes", grown_bytes(&world, before));
     assert!(!call_for_a_large_result(&mut world, a), "it is to run in its caller");
     world.run_for(60 * SECOND);
-    holdfast_known::known_issue("dead-callers-results-stay", "still takes the room", || {
-        assert!(call_for_a_large_result(&mut world, a), "what the dead have left still takes the room");
-    });
+    assert!(!call_for_a_large_result(&mut world, a), "the others may only be cut off, too");
+
+    world.setup.age_step = Some(QUICK_AGE_STEP);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    await_whole(&mut world);
+    world.run_for(2 * QUICK_DAY);
+    assert!(call_for_a_large_result(&mut world, a), "what the dead have left still takes the room");
+    assert!(grown_bytes(&world, before) < 4 * RESULT_BYTES, "{} bytes", grown_bytes(&world, before));
+}
+
+/// Its call commits, and it is cut off before it has the answer. Returns that, and how often the call took effect.
+fn answer_after_being_away_for(absence: Micros) -> (Answer, u64) {
+    let (mut world, a, b) = stage_with_quick_days();
+    start_executor(&mut world, b);
+    world.intercept(move |it| is_answer(it) && it.to == a);
+    let call = send(&mut world, a);
+    world.run_for(100 * MILLI);
+    let links = world.isolate(&[a]);
+    assert!(!world.stop_intercepting().is_empty());
+    world.run_for(absence);
+    // What has expired is in the disks too.
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..5);
+    await_whole(&mut world);
+    world.mend(&links);
+    let answer = world.finish(call);
+    world.run_for(SECOND);
+    (answer, count(&mut world))
+}
+
+#[test]
+fn a_caller_that_was_away_for_under_a_day_gets_its_result() {
+    assert_eq!(answer_after_being_away_for(QUICK_DAY * 3 / 4), (Ok(Some(1)), 1));
+}
+
+#[test]
+pub fn a_caller_that_was_away_for_a_day_is_not_told_no() {
+    assert_eq!(answer_after_being_away_for(2 * QUICK_DAY), (Err(Failure::Forgotten), 1));
+}
+
+/// Home 1 has said yes to the batch, and loses its majority before anybody hears of that.
+#[test]
+fn a_callers_day_does_not_run_while_its_call_is_undecided() {
+    let (mut world, a, b) = stage_with_quick_days();
+    start_executor(&mut world, b);
+    assert_eq!(call(&mut world, a), Ok(Some(1)));
+    world.intercept(|envelope| is_yes(envelope) || is_settling(envelope));
+    let call = send(&mut world, a);
+    world.run_for(100 * MILLI);
+    [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    let links = world.isolate(&[a]);
+    world.run_for(2 * SECOND);
+    world.stop_intercepting();
+    world.run_for(2 * QUICK_DAY);
+    world.mend(&links);
+    world.run_for(2 * SECOND);
+    start_all(&mut world, [3, 4]);
+    assert_eq!((world.finish(call), count(&mut world)), (Ok(Some(2)), 2));
 }
 
 /// Frees the second run of home 0.

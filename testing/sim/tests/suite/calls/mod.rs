@@ -9,7 +9,7 @@ pub mod chains;
 mod circles;
 mod gathering;
 mod last_votes;
-mod leftovers;
+pub mod leftovers;
 mod lost_homes;
 mod neighbours;
 mod places;

@@ -229,7 +229,7 @@ pub fn a_repeat_is_refused_after_the_record_is_gone() {
 /// Days pass, and the replicas that had the result in their logs are replaced one by one.
 #[test]
 fn a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it() {
-    let (mut world, executor, caller, _) = warm(crate::doubts::stage_with_quick_days());
+    let (mut world, executor, caller, _) = warm(crate::doubts::stage_with_quick_days_at_level_2());
     let job = send(&mut world, caller);
     let repeat = world.run_until_sent(SECOND, is_send).unwrap();
     world.intercept(is_answer);

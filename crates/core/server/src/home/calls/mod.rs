@@ -34,9 +34,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::dispatch::Dispatch;
 use super::busy::BusyLines;
-use super::call_ledger::{CallLedger, Closure, Known, Record};
+use super::call_ledger::{Closure, Known, Record};
 use super::command::Command;
-use super::state::State;
+use super::state::{Books, State};
 use crate::host::Host;
 
 /// However small its share of the budget, a home lets this much of calls wait.
@@ -79,7 +79,7 @@ fn returned(asked: CallId, tag: Tag, succeeded: bool, result: &Bytes, is_busy: b
 #[derive(Clone, Copy)]
 pub struct Facts<'a> {
     /// As of the applied log.
-    ledger: &'a CallLedger,
+    books: &'a Books,
     busy: &'a BusyLines,
     view: &'a View,
     now: Now,
@@ -93,7 +93,7 @@ pub struct Facts<'a> {
 impl<'a> Facts<'a> {
     pub fn new(busy: &'a BusyLines, state: &'a State, cx: &'a Host) -> Facts<'a> {
         Facts {
-            ledger: &state.books.calls,
+            books: &state.books,
             busy,
             view: &cx.view,
             now: cx.clock.now,
@@ -103,12 +103,12 @@ impl<'a> Facts<'a> {
         }
     }
 
-    /// A result that its caller never acknowledges is kept for good. So past this, calls run in their callers, which leaves none.
+    /// A result that its caller never acknowledges is kept for a day after its fence. So past this, calls run in their callers, which leaves none.
     fn has_room_for_results(&self) -> bool {
         let (settings, shared, budget) = (&self.cx.settings, &self.cx.shared, &self.cx.budget);
         let nodes_bytes =
             (settings.data_memory_bytes / RECORDS_ONE_IN).min(shared.config.memory_budget_bytes as u64);
-        self.ledger.record_bytes() as u64
+        self.books.calls.record_bytes() as u64
             <= (nodes_bytes / budget.replica_count as u64).max(LEAST_RECORD_BYTES)
     }
 
@@ -124,7 +124,7 @@ impl<'a> Facts<'a> {
     /// The ledger's account of an invented epoch would never age, so nothing is logged for an epoch that is not known.
     /// One whose calls have committed is, or its results would pile up at a node that cannot hear the root.
     fn has_begun(&self, epoch: Epoch) -> bool {
-        epoch < self.view.next_epoch || self.ledger.has_account(epoch)
+        epoch < self.view.next_epoch || self.books.calls.has_account(epoch)
     }
 }
 
@@ -308,12 +308,12 @@ impl Calls {
 
     /// Returns whether the call has ended.
     fn answer_from_ledger(&mut self, peer: Peer, call: CallId, about: Option<u64>, facts: Facts) -> bool {
-        let Some(known) = facts.ledger.find(call.id.epoch, call.id.serial) else { return false };
+        let Some(known) = facts.books.call(call.id.epoch, call.id.serial) else { return false };
         let outcome = match known {
             Known::Record(&Record::Returned { tag, succeeded, ref result }) => {
                 returned(call, tag, succeeded, result, about.is_some_and(|about| is_busy(about, facts.busy)))
             }
-            Known::Acknowledged => CallOutcome::Forgotten,
+            Known::Forgotten => CallOutcome::Forgotten,
             Known::Record(Record::Closed(Closure::Declined)) => CallOutcome::Declined,
             Known::Record(Record::Closed(Closure::Withdrawn)) => CallOutcome::Withdrawn,
         };
@@ -333,7 +333,7 @@ impl Calls {
                 }
             }
         }
-        let is_acknowledged = facts.ledger.has_acknowledged(epoch, &ended);
+        let is_acknowledged = facts.books.calls.has_acknowledged(epoch, &ended);
         if !is_acknowledged && facts.has_begun(epoch) {
             self.effects.commands.push(Command::AcknowledgeCalls { epoch, ended });
         }
@@ -502,6 +502,11 @@ impl Calls {
             self.prepared.extend(&keys);
             self.batches.insert(batch, keys);
         }
+    }
+
+    /// The caller's epoch, for each call that is in a prepared batch.
+    pub fn undecided(&self) -> impl Iterator<Item = Epoch> {
+        self.prepared.iter().map(|&(epoch, _)| epoch)
     }
 
     /// Whether the try has calls that are prepared here.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, Term};
+use holdfast_wire::levels::Level;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::CHORE_INTERVAL;
 
@@ -63,7 +64,7 @@ impl Retention {
 
     /// Logs the next step of ageing or the progress towards it, if either is due. Returns whether it was a step.
     ///
-    /// An epoch's day does not run while one of its tries is `undecided`.
+    /// An epoch's day does not run while one of its tries or calls is `undecided`.
     pub fn age(
         &mut self,
         undecided: impl Iterator<Item = Epoch>,
@@ -83,10 +84,14 @@ impl Retention {
         let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
         let sweep_below =
             self.calendar.steps.back().copied().filter(|_| steps_without_sweep == 0).unwrap_or_default();
-        let age = Command::Age { live: Vec::from_iter(live), next_epoch: cx.view.next_epoch, sweep_below };
+        let (live, next_epoch) = (Vec::from_iter(live), cx.view.next_epoch);
+        let age = Command::Age { live: live.clone(), next_epoch, sweep_below };
         let steps_without_sweep = steps_without_sweep.saturating_sub(1);
         let progress = Progress { served: Duration::ZERO, step: Some(time), steps_without_sweep };
         log.push_together(age, self.note(progress, cx));
+        if cx.shared.config.levels.written(cx.identity.note.level) >= Level::THIRD {
+            log.push(Command::Expire { live, next_epoch });
+        }
         true
     }
 

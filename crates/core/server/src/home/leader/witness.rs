@@ -68,7 +68,7 @@ impl Witness {
     pub fn refuses(&self, prepare: &Prepare, state: &State) -> bool {
         let Some(witness) = prepare.witness else { return false };
         let id = (prepare.key.epoch, witness.serial);
-        let is_closed = self.askers.contains_key(&id) || state.books.ledgers.outcome(id.0, id.1).is_some();
+        let is_closed = self.askers.contains_key(&id) || state.books.outcome(id.0, id.1).is_some();
         // A copy of the program may have sent another try under the same id.
         let is_taken = self.witnessed.contains_key(&id);
         (is_taken && !planted(Bug::CopiesShareIds)) || (is_closed && !planted(Bug::WitnessAcceptsClosedId))
@@ -115,12 +115,12 @@ impl Witness {
 
     /// A [`Command::Close`] is applied.
     pub fn note_closed(&mut self, epoch: Epoch, serial: u64, state: &State, cx: &mut Host) {
-        let ledgers = &state.books.ledgers;
+        let books = &state.books;
         self.answer_askers(
             epoch,
             serial,
-            ledgers.outcome(epoch, serial),
-            ledgers.evidence(epoch, serial),
+            books.outcome(epoch, serial),
+            books.ledgers.evidence(epoch, serial),
             cx,
         );
     }
@@ -148,10 +148,12 @@ impl Witness {
         let key = self.witnessed.get(&(epoch, serial));
         // An abort is told only once the id is closed, or a copy of the program could still commit under it.
         let has_committed = |key: &&TryKey| matches!(state.decision_of(**key), Some(Decision::Commit(_)));
-        let ledgers = &state.books.ledgers;
+        let books = &state.books;
         let answer = match key.filter(has_committed) {
             Some(&key) => Some((Outcome::Committed, evidence_of(key, state))),
-            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.evidence(epoch, serial))),
+            None => {
+                books.outcome(epoch, serial).map(|outcome| (outcome, books.ledgers.evidence(epoch, serial)))
+            }
         };
         let open =
             key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
