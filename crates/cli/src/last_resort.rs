@@ -63,6 +63,13 @@ pub fn spare_memory() {
     mi_option_set(PURGE_DELAY_MS, 0);
 }
 
+/// Gives back what has been free for the allocator's delay. By itself it does that only in the course of later allocations.
+pub fn return_memory() {
+    // The allocator ignores a thread that it has never served.
+    drop(std::hint::black_box(Box::new(0_u8)));
+    mi_collect(false);
+}
+
 #[cold]
 fn handle_refusal() {
     let words = NEXT_COMMAND.load(Acquire);

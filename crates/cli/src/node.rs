@@ -141,6 +141,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         replay_first_bytes: std::env::var_os(REPLAY_FIRST).map_or(args.replay_first_bytes, |_| u64::MAX),
         least_reads_per_s: args.least_reads_per_s,
         spare_memory: last_resort::spare_memory,
+        return_memory: last_resort::return_memory,
     };
     if args.rehearse {
         holdfast_node::rehearse(&options)?;

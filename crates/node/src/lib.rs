@@ -71,6 +71,8 @@ pub struct Options {
     pub least_reads_per_s: Option<u32>,
     /// Called once if the process nears its memory limit. The allocator should then keep nothing that has been freed.
     pub spare_memory: fn(),
+    /// Called every few seconds. The allocator should then give back what was freed a while ago.
+    pub return_memory: fn(),
 }
 
 /// A node replays up to this much before it listens. That takes 2 s on a slow disk, and finds any damage without a second start.

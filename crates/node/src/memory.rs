@@ -22,11 +22,13 @@ pub(crate) fn has_room_for_threads() -> bool {
     }
 }
 
-/// Calls `spare_memory` once, when the process has less left of its limit than a quarter, or than [`PROCESS_BYTES`].
-pub(crate) fn watch(limit_bytes: u64, spare_memory: fn()) -> io::Result<()> {
+/// Calls `spare_memory` once, when the process has less left of its limit than a quarter, or than [`PROCESS_BYTES`]. Until then it
+/// calls `return_memory` now and then, since an allocator that nobody uses does no chores.
+pub(crate) fn watch(limit_bytes: u64, spare_memory: fn(), return_memory: fn()) -> io::Result<()> {
     /// No process grows faster, so one that is far from its limit seldom looks.
     const MOST_BYTES_PER_MS: u64 = 4 << 20;
     const LEAST_PAUSE_MS: u64 = 20;
+    const MOST_PAUSE_MS: u64 = 2000;
     let most_bytes = limit_bytes.saturating_sub(PROCESS_BYTES.max(limit_bytes / 4));
     let wait = move || {
         while let Some(bytes) = resident_bytes() {
@@ -34,7 +36,10 @@ pub(crate) fn watch(limit_bytes: u64, spare_memory: fn()) -> io::Result<()> {
                 tracing::info!(bytes, "memory is short, so what is freed goes back to the system at once");
                 return spare_memory();
             };
-            thread::sleep(Duration::from_millis(LEAST_PAUSE_MS.max(left_bytes / MOST_BYTES_PER_MS)));
+            thread::sleep(Duration::from_millis(
+                (left_bytes / MOST_BYTES_PER_MS).clamp(LEAST_PAUSE_MS, MOST_PAUSE_MS),
+            ));
+            return_memory();
         }
     };
     thread::Builder::new().name("memory".into()).stack_size(128 << 10).spawn(wait).map(drop)

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use holdfast_wire::ids::TryKey;
+use holdfast_wire::ids::{HomeId, TryKey};
 use holdfast_wire::ops::{Op, Ops, OpsBuilder};
 use holdfast_wire::time::Time;
 
@@ -19,6 +19,21 @@ pub(crate) fn note_commit(key: TryKey, time: Time) {
 /// The commits that this thread's replicas have enacted since the last call. None are kept before the first.
 pub fn take_commits() -> Commits {
     COMMITS.replace(Some(Vec::new())).unwrap_or_default()
+}
+
+type OwnTries = Vec<(TryKey, HomeId, Ops)>;
+thread_local!(static OWN_TRIES: RefCell<Option<OwnTries>> = const { RefCell::new(None) });
+
+/// No message shows a try that a leader makes itself.
+pub(crate) fn note_own_try(key: TryKey, home: HomeId, ops: &Ops) {
+    if cfg!(debug_assertions) {
+        OWN_TRIES.with_borrow_mut(|tries| tries.iter_mut().for_each(|it| it.push((key, home, ops.clone()))));
+    }
+}
+
+/// Those that this thread's leaders have logged since the last call. None are kept before the first.
+pub fn take_own_tries() -> OwnTries {
+    OWN_TRIES.replace(Some(Vec::new())).unwrap_or_default()
 }
 
 thread_local!(static SEARCHES: Cell<u64> = const { Cell::new(0) });

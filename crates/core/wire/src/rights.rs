@@ -99,6 +99,7 @@ fn rank_at_home(request: &HomeRequest) -> Rank {
         // Asking for an outcome aborts a try that is still open.
         AskOutcome(..) | Acknowledge(_) | Executor(_) | Caller(_) => Rank::Program,
         Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => Rank::Node,
+        Reclaim(_) => Rank::Node,
     }
 }
 

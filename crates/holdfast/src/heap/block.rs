@@ -99,7 +99,8 @@ impl Block {
         Ok(true)
     }
 
-    /// Strikes out a block that is in the books, and lets the homes drop its pages.
+    /// Strikes out a block that is in the books, and lets the homes drop its pages. Those of a small one they find
+    /// by themselves, once the last block there has gone.
     pub fn release(&self, memory: &mut impl Memory) -> Result<()> {
         self.record(memory, None)?;
         if len_of(&self.data) >= PAGE {

@@ -1,4 +1,4 @@
-//! Where the heap's books lie, and what their bytes mean. All zero is an empty heap.
+//! What the bytes of the heap's books mean. [`Shelves`] says where they lie. All zero is an empty heap.
 //!
 //! **Entries.** Each 16-byte granule has a two-byte entry, in the same slot as the granule itself: free, the
 //! start of a block with its length and its [`Era`], or the inside of a block. So one line of entries describes a *cell* of
@@ -13,18 +13,15 @@
 
 use holdfast_wire::Layout;
 use holdfast_wire::levels::Level;
-use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
-use holdfast_wire::view::SLOTS_PER_HOME;
+use holdfast_wire::shelves::Shelves;
+pub(crate) use holdfast_wire::shelves::{ENTRY_BYTES, FAN_OUT, GRANULE, ROOT_SHELF_BYTES};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use smallvec::SmallVec;
 
 use super::memory::{Bytes, word};
 
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
-pub(crate) const GRANULE: u64 = 16;
-pub(crate) const ENTRY_BYTES: u64 = 2;
 pub(crate) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
-/// Children of a node. Their counts and marks share a page, and are called a *family*.
-pub(super) const FAN_OUT: u64 = 256;
 pub(super) const FAMILY_BYTES: u64 = FAN_OUT * 9;
 
 /// A mark: the node lies inside a block.
@@ -32,39 +29,21 @@ pub(super) const COVERED: u8 = 1;
 /// A mark: a block starts with the node.
 pub(super) const COVERED_FIRST: u8 = 2;
 
-const TIB: u64 = 1 << 40;
-const TREE_LEVEL_BYTES: u64 = TIB / 2;
-pub(super) const ROOT_SHELF_BYTES: u64 = 8 * TIB;
-
-/// Where the *shelves* begin: parts of the offsets above the programs' data. Each has room for its contents in a space that
-/// reaches the border, and for rounding up to whole stripes.
-pub(super) struct Shelves {
-    entries: u64,
-    trees: u64,
-    pub roots: u64,
-}
-
-const _: () = assert!(Shelves::beyond(Border::High).roots + ROOT_SHELF_BYTES == OFFSET_LIMIT);
-
-impl Shelves {
-    const fn beyond(border: Border) -> Shelves {
-        match border {
-            Border::Low => Shelves { entries: 2 * TIB, trees: 4 * TIB, roots: 8 * TIB },
-            Border::High => Shelves { entries: 16 * TIB, trees: 19 * TIB, roots: 22 * TIB },
-        }
-    }
-}
-
-/// The shape of a space, which never changes.
+/// The shape of a space's books, and its size.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Books {
     /// A whole number of runs.
     pub(super) bytes: u64,
-    pub(super) stripes: u64,
-    pub(super) slots: u64,
-    /// Of each tree, from the runs at level 0. The top level is one family.
-    pub(super) levels: u32,
-    pub border: Border,
+    shelves: Shelves,
+}
+
+impl std::ops::Deref for Books {
+    type Target = Shelves;
+
+    #[inline]
+    fn deref(&self) -> &Shelves {
+        &self.shelves
+    }
 }
 
 /// A node of a stripe's tree.
@@ -90,43 +69,17 @@ impl Node {
 }
 
 impl Books {
-    pub fn new(space_bytes: u64, homes: u64, slots: u64) -> Books {
-        let rows = (space_bytes / RUN_BYTES).div_ceil(homes);
-        let levels = 1 + rows.saturating_sub(1).checked_ilog(FAN_OUT).unwrap_or(0);
-        Books {
-            bytes: space_bytes / RUN_BYTES * RUN_BYTES,
-            stripes: homes,
-            slots,
-            levels,
-            border: Border::of(space_bytes),
-        }
+    pub fn new(shelves: Shelves, space_bytes: u64) -> Books {
+        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, shelves }
     }
 
     pub fn of(layout: &Layout) -> Books {
-        Books::new(layout.space_bytes, layout.homes.into(), (layout.homes * SLOTS_PER_HOME).into())
-    }
-
-    pub(super) fn shelves(&self) -> Shelves {
-        Shelves::beyond(self.border)
+        Books::new(Shelves::of(layout), layout.space_bytes)
     }
 
     /// A page that no shelf reaches, in which a restore notes how far it has got.
     pub fn restore_note(&self) -> u64 {
-        self.shelves().roots - PAGE
-    }
-
-    /// Byte `at` of what `slot` keeps on a shelf. What is stored there must not cross a run.
-    pub(super) fn shelved(&self, shelf: u64, slot: u64, at: u64) -> u64 {
-        let stripe = self.slots * RUN_BYTES;
-        shelf.next_multiple_of(stripe) + at / RUN_BYTES * stripe + slot * RUN_BYTES + at % RUN_BYTES
-    }
-
-    /// The entries of some whole granules of one run.
-    pub(super) fn entries(&self, data: &Bytes) -> Bytes {
-        let run = data.start / RUN_BYTES;
-        let in_slot = run / self.slots * RUN_BYTES + data.start % RUN_BYTES;
-        let start = self.shelved(self.shelves().entries, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
-        start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
+        self.roots() - PAGE
     }
 
     /// The entries of some whole runs, in as few ranges as they make.
@@ -169,8 +122,7 @@ impl Books {
 
     /// The counts and marks of a node's children. Read them with [`Family`].
     pub(super) fn family(&self, parent: Node) -> Bytes {
-        let shelf = self.shelves().trees + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;
-        let start = self.shelved(shelf, parent.stripe, parent.index * PAGE);
+        let start = self.shelves.family(parent.level, parent.stripe, parent.index);
         start..start + FAMILY_BYTES
     }
 
@@ -179,13 +131,12 @@ impl Books {
     }
 
     pub(super) fn mark(&self, node: Node) -> u64 {
-        self.family(node.parent()).start + FAN_OUT * 8 + node.index % FAN_OUT
+        self.shelves.mark(node.level, node.stripe, node.index)
     }
 
     /// Whether the byte at `offset` is some node's mark.
     pub(crate) fn is_of_marks(&self, offset: u64) -> bool {
-        let Shelves { trees, roots, .. } = self.shelves();
-        (trees..roots).contains(&offset) && (FAN_OUT * 8..FAMILY_BYTES).contains(&(offset % PAGE))
+        self.trees().contains(&offset) && (FAN_OUT * 8..FAMILY_BYTES).contains(&(offset % PAGE))
     }
 
     /// The imaginary parent of a stripe's top level.

@@ -86,7 +86,7 @@ fn slot_of(books: &Books, hash: u128) -> u64 {
 fn place_offset(books: &Books, slot: u64, place: u64) -> Option<u64> {
     let stripes = ROOT_SHELF_BYTES / (books.slots * RUN_BYTES) - 1;
     (place * PLACE_BYTES < stripes * RUN_BYTES)
-        .then(|| books.shelved(books.shelves().roots, slot, place * PLACE_BYTES))
+        .then(|| books.shelved(books.roots(), slot, place * PLACE_BYTES))
 }
 
 /// The offsets of the places where a name may be, in order.

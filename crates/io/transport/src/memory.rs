@@ -44,7 +44,16 @@ fn cgroup_limit_bytes(mount: &Path, cgroups: &str, sharers: u64) -> Option<u64> 
             };
             let is_alone = read("cgroup.procs").trim().parse() == Ok(std::process::id());
             let found = files.iter().filter_map(|name| read(name).trim().parse::<u64>().ok());
-            limits.extend(found.map(|bytes| if is_alone { bytes } else { bytes / sharers }));
+            let own = found.min();
+            limits.extend(own.map(|bytes| if is_alone { bytes } else { bytes / sharers }));
+            // In a container of the first version, only this shows the limits of the groups above, which others may share.
+            let stat = read("memory.stat");
+            let inherited = stat
+                .lines()
+                .find_map(|line| line.strip_prefix("hierarchical_memory_limit ")?.parse::<u64>().ok());
+            limits.extend(
+                inherited.filter(|&bytes| own.is_none_or(|own| bytes < own)).map(|bytes| bytes / sharers),
+            );
         }
     }
     limits.into_iter().min()
@@ -88,6 +97,9 @@ mod tests {
         assert_eq!(limit("0::/slice/unit\n"), Some(3000));
         // In a container, the path is the host's, and the mount shows only the container's own group.
         assert_eq!(limit("5:cpu:/other\n4:memory:/docker/abc\n"), Some(2000));
+        fs::write(mount.path().join("memory/memory.stat"), "rss 0\nhierarchical_memory_limit 1500\n")
+            .unwrap();
+        assert_eq!(limit("4:memory:/docker/abc\n"), Some(1500));
         assert_eq!(limit("0::/elsewhere\n"), None);
         assert_eq!(total_bytes("MemTotal:       16 kB\nMemFree: 1 kB\n"), Some(16 << 10));
     }

@@ -204,6 +204,7 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         replay_first_bytes: holdfast_node::REPLAY_FIRST_BYTES,
         least_reads_per_s: None,
         spare_memory: || (),
+        return_memory: || (),
     };
     let mut server = Server::start(options).unwrap();
     let (kernel, log) = UnixDatagram::pair().unwrap();

@@ -105,6 +105,9 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::PinIgnored | Bug::SweepKeepsClock => {
             crate::pins::a_slow_write_to_a_pinned_line_comes_after_the_commits_that_had_returned
         }
+        Bug::ReclaimIgnoresMarks => {
+            crate::reclaim::a_page_under_a_large_block_stays_also_if_its_mark_is_at_another_home
+        }
         Bug::SlotMovesWithPins => crate::pins::a_slot_stays_until_its_pins_have_ended,
         Bug::PinPastCeiling => crate::pins::a_deposed_leaders_pin_counts_for_nothing,
         Bug::CallRunsBeforeItsStamp => {

@@ -109,6 +109,12 @@ impl Content {
         &self.parts.0.as_flattened()[range]
     }
 
+    /// Without a check of the bytes.
+    #[inline]
+    pub fn seems_zero(&self, range: Range<usize>) -> bool {
+        holdfast_wire::ops::are_zeroes(&self.parts.0.as_flattened()[range])
+    }
+
     /// Bytes to be kept, and the [`checksum`] that they must have when they are used. They may not have been checked.
     #[inline]
     pub fn with_checksum(&self, range: Range<usize>) -> (&[u8], u32) {

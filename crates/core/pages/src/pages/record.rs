@@ -66,6 +66,15 @@ impl Record {
         self.content().map_or(&ZEROES[extent.bytes()], |content| content.read(extent.bytes()))
     }
 
+    /// A hint, which is always true of a cold page. No checksum is checked.
+    #[inline]
+    pub fn may_be_zero(&self, range: std::ops::Range<usize>) -> bool {
+        match &self.body {
+            Body::Warm(content) => content.seems_zero(range),
+            Body::Absent { .. } => true,
+        }
+    }
+
     /// Bytes to be kept, and the [`checksum`] by which they must be checked before they are used.
     #[inline]
     pub fn with_checksum(&self, extent: Extent) -> (&[u8], u32) {

@@ -34,6 +34,7 @@ impl PageStore {
                 let next = rest.clone().take(OPS_WARMED_TOGETHER).filter_map(written_by);
                 self.warm(SmallVec::<[Extent; OPS_WARMED_TOGETHER]>::from_iter(next).iter().copied());
             }
+            let is_heeded = self.heeds(op);
             match op {
                 Op::Read(_) => {}
                 _ if self.pages.has_cold() && self.apply_to_cold(op, time) => {}
@@ -60,8 +61,12 @@ impl PageStore {
                 }
                 Op::Zero { first, count } => {
                     self.pages.zero(first..first + count, time, holds);
+                    self.freed.forget(first..first + count);
                     has_zeroed = true;
                 }
+            }
+            if is_heeded {
+                self.look_at_books(op);
             }
         }
         has_zeroed

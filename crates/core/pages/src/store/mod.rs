@@ -2,6 +2,7 @@
 
 mod apply;
 mod digest;
+mod freed;
 mod paging;
 mod read;
 mod stream;
@@ -16,6 +17,7 @@ use holdfast_wire::time::Time;
 pub use self::apply::written_by;
 pub use self::digest::Hashed;
 use self::digest::LateDigest;
+use self::freed::Freed;
 pub use self::read::{Page, Pending};
 pub use self::stream::Selection;
 use crate::graveyard::Graveyard;
@@ -29,6 +31,8 @@ pub struct PageStore {
     /// No part of the replicated state. None until there is word of readers.
     versions: Option<Versions>,
     late_digest: RefCell<Option<LateDigest>>,
+    /// No part of the replicated state either.
+    freed: Freed,
 }
 
 /// What a store takes of its node's memory.
@@ -49,7 +53,12 @@ pub struct Footprint {
 impl PageStore {
     /// Every page reads as zero. The space has so many slots.
     pub fn new(slot_count: usize) -> PageStore {
-        PageStore { pages: Pages::new(slot_count), versions: None, late_digest: RefCell::default() }
+        PageStore {
+            pages: Pages::new(slot_count),
+            versions: None,
+            late_digest: RefCell::default(),
+            freed: Freed::default(),
+        }
     }
 
     /// Bounds its streams by the node's memory budget, and has its pages freed in the `graveyard` when it is dropped.

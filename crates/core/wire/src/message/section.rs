@@ -147,6 +147,33 @@ pub enum HomeRequest {
     Unschedule(Age),
     /// From level 3. Answered by `Data` whose extras are those of the lines that are not in use, or by `Failed`.
     ReadAhead(RequestId, Box<ReadAhead>),
+    /// From level 3, between homes.
+    Reclaim(Box<Reclaim>),
+}
+
+/// What homes tell each other about freed pages, once a slot has moved. Any of these may be lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reclaim {
+    /// To the new home of these pages: they may hold nothing live.
+    Freed(Vec<PageNo>),
+    /// To the home that has the marks above these pages. Answered by `Answer`.
+    Ask {
+        /// The home that has the pages.
+        asker: HomeId,
+        /// They had no entries then.
+        time: Time,
+        /// Pages of data.
+        pages: Vec<PageNo>,
+    },
+    /// Leaves out the pages of which it cannot tell yet.
+    Answer {
+        /// The question's.
+        time: Time,
+        /// No block covered their runs, then or at some later time.
+        bare: Vec<PageNo>,
+        /// One did.
+        covered: Vec<PageNo>,
+    },
 }
 
 impl HomeRequest {
@@ -168,6 +195,7 @@ impl HomeRequest {
             Decide(_, Decision::Abort) | FetchAhead(_) | Release(_) | Renew(_) | AskOutcome(..) => Time::ZERO,
             Acknowledge(_) | Echo(..) | Caller(_) | Barrier(_) | Schedule(..) | Unschedule(_) => Time::ZERO,
             // A home takes these from nodes only.
+            Reclaim(_) => Time::ZERO,
             Inquire { .. } | Testimony { .. } | AskMark { .. } | Mark(..) | Load(_) | Loaded { .. } => {
                 Time::ZERO
             }

@@ -11,8 +11,8 @@ use std::time::SystemTime;
 
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::message::{decode, encode};
+use holdfast_wire::shelves::Shelves;
 use holdfast_wire::time::Time;
-use holdfast_wire::view::SLOTS_PER_HOME;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -159,7 +159,7 @@ impl Point {
 
     pub(super) fn books(&self) -> Books {
         let homes = u64::from(self.homes());
-        Books::new(self.manifest.space_bytes, homes, homes * u64::from(SLOTS_PER_HOME))
+        Books::new(Shelves::new(self.manifest.space_bytes, homes), self.manifest.space_bytes)
     }
 
     /// Reads and verifies all its parts on this machine. It needs no cluster.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use holdfast_wire::shelves::Shelves;
 use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use rand::Rng;
 
@@ -173,7 +174,10 @@ fn names_that_are_removed_leave_their_room_to_others() {
 fn a_root_that_is_set_again_while_another_name_takes_its_place_is_not_lost() {
     let mut conflicts = 0;
     for (nth, first) in (0..64).flat_map(|nth| [(nth, 0), (nth, 1)]) {
-        let cluster = Cluster { books: Books::new(MIB, 1, 1), ..Cluster::new(MIB, 1) };
+        let cluster = Cluster {
+            books: Books::new(Shelves { slots: 1, ..Shelves::new(MIB, 1) }, MIB),
+            ..Cluster::new(MIB, 1)
+        };
         let process = cluster.process();
         cluster.run(&process, |attempt| set_root(&cluster, attempt, "old", 0));
         let roots = [(format!("new {nth}"), 1), ("old".to_owned(), 2)];
@@ -277,7 +281,7 @@ fn a_walk_skips_an_arena_that_has_entries_inside() {
 
 #[test]
 fn the_entries_of_an_arena_are_found_without_a_look_at_each_run() {
-    let books = Books::new(MAX_SPACE_BYTES, 3, 96);
+    let books = Books::new(Shelves::new(MAX_SPACE_BYTES, 3), MAX_SPACE_BYTES);
     for runs in [0..768, 5..9, 700..800, 13..4000, 768..1537] {
         let pages = |ranges: Vec<Bytes>| {
             BTreeSet::from_iter(ranges.into_iter().flat_map(|it| it.step_by(PAGE as usize)))

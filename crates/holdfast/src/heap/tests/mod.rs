@@ -10,6 +10,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use holdfast_wire::shelves::Shelves;
+
 use super::allocator::{Allocator, Heap};
 use super::books::Books;
 use super::memory::Bytes;
@@ -33,7 +35,7 @@ impl Cluster {
     fn new(space_bytes: u64, homes: u64) -> Cluster {
         let store = Rc::new(RefCell::new(Store::default()));
         store.borrow_mut().homes = homes;
-        Cluster { books: Books::new(space_bytes, homes, homes * 32), store }
+        Cluster { books: Books::new(Shelves::new(space_bytes, homes), space_bytes), store }
     }
 
     fn process(&self) -> Arc<Heap> {

@@ -1,5 +1,6 @@
 //! A restore's books against those that the allocator makes.
 
+use holdfast_wire::shelves::Shelves;
 use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use proptest::prelude::*;
 
@@ -27,7 +28,7 @@ proptest! {
         homes in 1..8u64,
         steps in prop::collection::vec((prop_oneof![Just(0), sizes()], sizes()), 0..60),
     ) {
-        let books = Books::new(space, homes, homes * 32);
+        let books = Books::new(Shelves::new(space, homes), space);
         let mut expected = Transcript { books, paper: Sheets::new() };
         let mut scribe = Scribe::new(books, &Roots::new()).unwrap();
         let (mut written, mut blocks, mut end) = (Vec::new(), Vec::new(), 0);

@@ -22,7 +22,7 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use holdfast_client::Cache;
-use holdfast_server::planted::take_commits;
+use holdfast_server::planted::{take_commits, take_own_tries};
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
     Decision, FeedCursor, FromCaller, FromExecutor, HomeReply, HomeRequest, IdleLines, Period, RequestId,
@@ -113,6 +113,7 @@ impl Oracle {
     /// Begins with no history: the commits that this thread's earlier worlds recorded are dropped.
     pub fn new() -> Oracle {
         take_commits();
+        take_own_tries();
         Oracle::default()
     }
 
@@ -260,6 +261,9 @@ impl Oracle {
 
     /// After each round of a node.
     pub(super) fn look_at_node(&mut self, view: &View) {
+        for (key, home, ops) in take_own_tries() {
+            self.prepares.entry(key).or_default().insert(home, ops);
+        }
         self.times.extend(take_commits());
         self.fences.look_at(view);
     }

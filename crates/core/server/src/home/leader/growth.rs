@@ -222,6 +222,23 @@ impl Growth {
         Ok(())
     }
 
+    /// The same for a try of the leader's own, which only zeroes pages.
+    pub fn admit_own(
+        &mut self,
+        bytes: usize,
+        (tries, pages): (&Tries, &PageStore),
+        leadership: &Leadership,
+        cx: &mut Host,
+    ) -> bool {
+        let has_room = !leadership.out_of_log
+            && cx.spares_last_segment(bytes as u64)
+            && cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential).is_ok();
+        if has_room {
+            self.unapplied_bytes += bytes;
+        }
+        has_room
+    }
+
     pub fn note_try_applied(&mut self, bytes: usize) {
         self.unapplied_bytes -= bytes;
     }

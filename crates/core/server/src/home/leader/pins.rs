@@ -94,6 +94,10 @@ impl Pins {
         self.pages.keys().copied()
     }
 
+    pub fn has(&self, page: PageNo) -> bool {
+        self.pages.contains_key(&page)
+    }
+
     pub fn want_sweep(&mut self) {
         self.wants_sweep = true;
     }

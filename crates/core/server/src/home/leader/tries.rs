@@ -205,7 +205,7 @@ impl Tries {
         self.open.values_mut().filter(move |open| open.coordinator == Some(coordinator))
     }
 
-    /// Takes over a try that an earlier leader prepared. It is settled at once.
+    /// Takes over a try that an earlier leader prepared, or opens one of its own. It is settled at once.
     pub fn inherit(&mut self, yes: &Yes, new_pages: u64, now: Now) {
         self.new_pages += new_pages;
         self.bytes += yes.bytes();
