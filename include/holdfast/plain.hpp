@@ -107,13 +107,14 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 // Inside Space::run, Space::call, hf_run or a procedure, it throws Invalid. So it does if the body leaves a
 // pointer to the process's own memory in the space.
 template <class Body>
-auto atomically(Body body, Access access = Mode::writing) {
+auto atomically(Body body, Access access = Mode::writing, holdfast::detail::Place place = {}) {
   using Value = std::decay_t<decltype(body())>;
   if constexpr (std::is_void_v<Value>) {
+    access = access.from(place);
     detail::holdfast_plain_run([](void *body) { (*static_cast<Body *>(body))(); }, std::addressof(body), &access);
   } else {
     std::optional<Value> value;
-    atomically([&] { value.emplace(body()); }, access);
+    atomically([&] { value.emplace(body()); }, access, place);
     return Value(std::move(*value));
   }
 }
@@ -186,7 +187,7 @@ struct Call {
   static hf_status send(hf_space *space, void *self) {
     Call &call = *static_cast<Call *>(self);
     const auto about = reinterpret_cast<hf_addr>(call.about);
-    return holdfast::detail::ProcedureOf<Call>::get().call(space, call.key, about, *call.body, &call.reply);
+    return holdfast::detail::ProcedureOf<Call>::get().call(call.place.in(space), call.key, about, *call.body, &call.reply);
   }
 
   static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
@@ -214,6 +215,7 @@ struct Call {
   holdfast::detail::Room<holdfast::detail::Result<Value>> result{};
   holdfast::detail::Reply<Value> reply{};
   std::optional<std::uint64_t> key{};
+  holdfast::detail::Place place{};
 };
 
 }  // namespace detail
@@ -224,14 +226,14 @@ struct Call {
 // A call runs in this thread, at the pace of `atomically`, if its body throws or sleeps, if it uses any of the process's
 // older memory but its captures and constants, or if it captures or returns a pointer into the process.
 template <class Body>
-auto call(const void *about, const Body &body) {
-  return detail::Call<Body>{std::addressof(body), about, nullptr}.make();
+auto call(const void *about, const Body &body, holdfast::detail::Place place = {}) {
+  return detail::Call<Body>{std::addressof(body), about, nullptr, {}, {}, {}, place}.make();
 }
 
 // Like `call`, but busy calls gather in a thread of the key's own, as with hf_call_keyed.
 template <class Body>
-auto call_keyed(std::uint64_t key, const void *about, const Body &body) {
-  return detail::Call<Body>{std::addressof(body), about, nullptr, {}, {}, key}.make();
+auto call_keyed(std::uint64_t key, const void *about, const Body &body, holdfast::detail::Place place = {}) {
+  return detail::Call<Body>{std::addressof(body), about, nullptr, {}, {}, key, place}.make();
 }
 
 }  // namespace holdfast::plain

@@ -5,7 +5,23 @@
 ## Names
 
 A name in each prepare would tax every commit, and one in each retry would need tables in the homes' leaders. But the program itself learns on which line it lost. So it counts by name, and the counts
-ride on its beats to the root, as the latencies do. `conflicts` joins them to the homes' lines by address. The price is that only the loser is named. On a busy line every writer soon loses.
+ride on its beats to the root, as the latencies do. `conflicts` joins them to the homes' lines by address. That named only the loser. `watch` still counts so.
+
+## The cause of a conflict
+
+A second trial asked for "feed loses to dispatch on `world.graph.weight`". The weights never reached the top ten, since each line lost only once or twice.
+
+| way to name the winner | verdict |
+|---|---|
+| A name's hash in each prepare, and the last writer's kept by line at the home | On paper. It is exact, but every commit would pay a cache miss or so for each page, and it changes the hottest message. |
+| The root tells programs which lines to watch | On paper. It needs an answer through the cells, and misses losses that never come twice on one line. |
+| Each program samples its commits, and the command matches them with the losses | Built. A commit pays one atomic add. Of each name, 16 commits are sampled for each doubling of their number in a second. |
+
+Misra and Gries's rule, which the names used, drops exactly the lines that lose once. Now rare neighbours give their counts to one of them, so a list keeps its sum and an array its share.
+A loser's own retry writes the line too, which by itself would have a lone feed lose to itself. Leaving out one commit for each line still blamed it for 43% in a staged test. So a section is its own rival only if two of its name were held up at once, and a large block's average counts where no rival was seen.
+
+The heap stores no types. So the command searches from the roots, each path in turn, for a few seconds, and guesses the rest by size.
+Only an executor knows why it declined a call, and in C++ only the caller knows the call's place. Both report the procedure's id, so no message of the calls' protocol changed.
 
 ## gdb
 

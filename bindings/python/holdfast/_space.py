@@ -197,6 +197,14 @@ def _is_in_body() -> bool:
     return False
 
 
+def _callers_place() -> tuple[str, int]:
+    """The file and the line that called this module, by which `holdfast conflicts` names a section."""
+    frame = sys._getframe(1)
+    while frame.f_globals is globals() and frame.f_back:
+        frame = frame.f_back
+    return frame.f_code.co_filename, frame.f_lineno or 0
+
+
 def _call_body(body: Callable[[Section], R], section: Section, pid: int) -> R:
     """Its frame marks the body's for `_is_in_body`, which reads `pid`."""
     return body(section)
@@ -216,6 +224,7 @@ def _run(attempt: _native.Try, body: Callable[[Section], R], may_write: bool = F
     try:
         try:
             attempt.promise_finish()
+            attempt.set_place(*_callers_place())
             while True:
                 try:
                     result = _call_body(body, Section(attempt), os.getpid())

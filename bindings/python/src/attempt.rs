@@ -115,6 +115,15 @@ impl Try {
         })
     }
 
+    fn set_place(&self, file: &Bound<'_, pyo3::types::PyString>, line: u32) -> PyResult<()> {
+        let file = file.to_string_lossy();
+        let place = format!("{}:{line}", file.rsplit('/').next().unwrap_or_default());
+        let mut section = self.take()?;
+        section.as_async().set_label(holdfast::Label::Name(holdfast::SectionName::new(&place)));
+        self.put_back(section);
+        Ok(())
+    }
+
     fn id(&self, py: Python<'_>) -> PyResult<[u8; 32]> {
         step!(py, self, |section| Ok(section.id().0))
     }

@@ -330,6 +330,22 @@ def test_a_slow_section_is_listed_by_its_name(cluster, space, name):
     wait_until(is_listed)
 
 
+def test_a_section_with_no_name_is_listed_by_its_place(cluster, space, name):
+    def lose_once(section):
+        increase(section, name)
+        if section.tries == 1:
+            winner = threading.Thread(target=space.run, args=(increase, name))
+            winner.start()
+            winner.join()
+
+    def is_listed():
+        space.run(lose_once)
+        place = f'"test_sections.py:{is_listed.__code__.co_firstlineno + 1}": '
+        return place in cluster.run("holdfast", "conflicts", "--top", "99", "--cluster", cluster.file)
+
+    wait_until(is_listed)
+
+
 def test_stats_count_sections_and_their_round_trips(space, name):
     before = space.stats()
     space.run(lambda section: section.set_root(name, None))

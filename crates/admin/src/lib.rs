@@ -6,6 +6,7 @@
 
 #![deny(missing_docs)]
 
+mod contention;
 mod jobs;
 mod keys;
 pub mod local;

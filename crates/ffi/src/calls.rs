@@ -116,6 +116,8 @@ unsafe fn call(
     input_len: usize,
     output: *mut u8,
 ) -> Status {
+    // SAFETY: the label goes to this call alone.
+    let place = unsafe { crate::place::take() };
     report(|| {
         // SAFETY: see the crate's rule.
         let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
@@ -125,6 +127,6 @@ unsafe fn call(
         let input = smallvec::SmallVec::<[u8; 128]>::from_slice(unsafe { array(input, input_len, "input") }?);
         // SAFETY: see the crate's rule.
         let room = |len| unsafe { buffer(output, len, "output") };
-        meeting_executor(|| space.call_raw_keyed(name, key, about, &input, room))
+        meeting_executor(|| space.call_raw_as(place, name, key, about, &input, room))
     })
 }

@@ -21,6 +21,7 @@ mod heap;
 mod lines;
 mod ordered_map;
 mod pages;
+mod place;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod plain;
 mod queue_calls;

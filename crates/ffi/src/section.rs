@@ -5,7 +5,8 @@ use std::ptr::null_mut;
 use std::time::Duration;
 
 use holdfast::{
-    Addr, Error, Result, Section, SectionId, as_body, block_on, is_in_body, refuse_in_body, run_as_body,
+    Addr, Error, Label, Result, Section, SectionId, as_body, block_on, is_in_body, refuse_in_body,
+    run_as_body,
 };
 use smallvec::SmallVec;
 
@@ -31,15 +32,17 @@ pub struct Range {
 type Body = unsafe extern "C" fn(*mut SectionHandle, *mut c_void) -> Status;
 
 /// `space` must be null or a live space.
-unsafe fn begin(space: *const SpaceHandle, flags: c_uint) -> Result<Section> {
+unsafe fn begin(space: *const SpaceHandle, flags: c_uint, place: Option<Label>) -> Result<Section> {
     // SAFETY: the caller's promise.
     let space = unsafe { Handle::open(space, "space") }?;
-    match flags {
+    let mut section = match flags {
         0 => space.begin(),
         READ_ONLY => space.begin_read_only(),
         LOAD => space.begin_load(),
         _ => Err(Error::Invalid(format!("the flags must be 0, HF_READ_ONLY or HF_LOAD, not {flags:#x}"))),
-    }
+    }?;
+    section.as_async().set_label(place.unwrap_or(Label::Place(b"", 0)));
+    Ok(section)
 }
 
 /// Like [`with_section`], for what only a section's owner may do.
@@ -81,10 +84,12 @@ pub unsafe extern "C" fn hf_begin(
     flags: c_uint,
     section: Out<*mut SectionHandle>,
 ) -> Status {
+    // SAFETY: the label goes to this section alone.
+    let place = unsafe { crate::place::take() };
     report(|| {
         let section = cleared(section, "section", null_mut())?;
         // SAFETY: see the crate's rule.
-        let begun = unsafe { begin(space, flags) }?;
+        let begun = unsafe { begin(space, flags, place) }?;
         *section = Box::into_raw(Handle::new(OpenSection::owned(begun)));
         Ok(())
     })
@@ -280,13 +285,15 @@ pub unsafe extern "C" fn hf_run(
     body: Option<Body>,
     arg: *mut c_void,
 ) -> Status {
+    // SAFETY: the label goes to this section alone.
+    let place = unsafe { crate::place::take() };
     report(|| {
         let body = body.ok_or_else(|| null("body"))?;
         if flags != READ_ONLY {
             refuse_in_body()?;
         }
         // SAFETY: see the crate's rule.
-        let mut section = unsafe { begin(space, flags) }?;
+        let mut section = unsafe { begin(space, flags, place) }?;
         section.as_async().promise_finish();
         loop {
             // SAFETY: the handle outlives the call, and the body cannot free it.

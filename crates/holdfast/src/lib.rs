@@ -74,3 +74,5 @@ pub fn prepare_thread() {
 /// A page of a snapshot. It never changes.
 #[doc(hidden)]
 pub type PinnedPage = bytes::Bytes;
+#[doc(hidden)]
+pub use {holdfast_client::Label, holdfast_wire::troubles::SectionName};

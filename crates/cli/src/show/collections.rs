@@ -87,7 +87,7 @@ pub fn look_up(
     Ok(Object::copied(&bytes, value))
 }
 
-fn handle_of(reader: &mut Reader, collection: &Object) -> Result<Handle> {
+pub fn handle_of(reader: &mut Reader, collection: &Object) -> Result<Handle> {
     Ok(bytemuck::pod_read_unaligned(&reader.read(collection, 0, size_of::<Handle>() as u64)?))
 }
 

@@ -4,11 +4,11 @@
 //! - [`reader`] decodes it, with [`collections`] and [`standard`] for the two kinds of container
 //! - [`shown`] prints the result
 
-mod collections;
+pub mod collections;
 mod path;
-mod reader;
-mod shown;
-mod standard;
+pub mod reader;
+pub mod shown;
+pub mod standard;
 
 use anyhow::{Context, bail, ensure};
 use holdfast::layout::{Layout, TypeIndex};

@@ -5,6 +5,7 @@ mod backup;
 mod backup_folders;
 mod bad_input;
 mod cold;
+mod conflicts;
 mod containers;
 mod fleet;
 mod force;

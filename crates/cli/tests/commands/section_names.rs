@@ -47,9 +47,11 @@ fn conflicts_and_watch_name_the_sections_that_were_held_up() {
             section.read(counter, &mut [0; 8])
         });
         text = succeeds(cluster.folder(), "conflicts --cluster cluster.toml");
-        text.contains("it holds up") && text.contains("ms  \"search\"\n")
+        let is_slow = |line: &str| line.starts_with("\"search\": ") && line.ends_with(" ms");
+        text.contains("loses to") && text.lines().any(is_slow)
     });
-    assert_contains(&text, &format!("root \"counter\"; it holds up {ESCAPED}\n"));
+    let causes = text.split_once(&format!("\n{ESCAPED}: ")).expect("the name is escaped").1;
+    assert_contains(causes.lines().nth(1).unwrap(), " on counter");
     assert!(!text.contains('\x1b'), "{text}");
 
     eventually("the page has both", || {

@@ -73,7 +73,7 @@ fn conflicts_names_the_root_that_sections_fight_over() {
                 scope.spawn(move || (0..20).for_each(|_| _ = count(space, 1)));
             }
         });
-        succeeds(cluster.folder(), "conflicts --cluster cluster.toml --top 1").contains("root \"counter\"")
+        succeeds(cluster.folder(), "conflicts --cluster cluster.toml --top 1").contains("%  counter")
     });
 }
 

@@ -64,6 +64,8 @@ pub struct Shared {
     pub(super) history: Arc<AttachedHistory>,
     pub(super) freshness: Freshness,
     pub(super) tally: CachePadded<Tally>,
+    /// For `holdfast conflicts`.
+    pub contention: CachePadded<crate::Ledger>,
     pub(super) timers: Timers,
     pub(super) slow_log: Option<SlowLog>,
     /// For the program. The `tally` is for the operator.
@@ -150,6 +152,7 @@ impl Shared {
             claimed_at: Mutex::new(Now::ZERO),
             freshness: Freshness::new(view.homes.len()),
             tally: CachePadded::default(),
+            contention: CachePadded::default(),
             timers,
             slow_log,
             totals: Totals::default(),

@@ -69,7 +69,7 @@ fn rank_of(message: &Message) -> Rank {
     match message {
         ToHome(_, request, _) => rank_at_home(request),
         ToRoot(request) => rank_at_root(request),
-        WhoLeads(_) | AskStatus { .. } | TestBytes(_) => Rank::ReadOnly,
+        WhoLeads(_) | AskStatus { .. } | AskContention(_) | TestBytes(_) => Rank::ReadOnly,
         // What these hold is checked once it is unpacked.
         MessageBatch(_) | Piece(_) => Rank::ReadOnly,
         ForceRoot(..) | GiveUp(_) | Keys(_) | AskSearch(..) => Rank::Operator,
@@ -78,7 +78,7 @@ fn rank_of(message: &Message) -> Rank {
         JobReport(_) => Rank::Node,
         FromHome(..) | FromRoot(_) | Leads(..) | NotLeader(..) | Status(_) | PieceReceipt(_) => Rank::Node,
         Replica(_) | PassOn(..) | Probe(_) | Nodes(_) | ExpectSilence(_) | Search(..) => Rank::Node,
-        ColdPages(_) | Stolen(_) => Rank::Node,
+        ColdPages(_) | Stolen(_) | Contention(_) => Rank::Node,
     }
 }
 
@@ -113,6 +113,7 @@ fn rank_at_root(request: &RootRequest) -> Rank {
             Purpose::Restore { .. } => Rank::Operator,
         },
         AskStamp { .. } | Beat(_) | Leave(_) | Prove { .. } | SkipEpochs { .. } => Rank::ReadOnly,
+        Contention(_) => Rank::Program,
         // They move leaders.
         Findings(_) => Rank::Program,
         MoveSlot { .. } | Order(_) => Rank::Operator,

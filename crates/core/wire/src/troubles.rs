@@ -9,14 +9,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::space::LINE_BYTES;
-
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NAMES: usize = 32;
-const MAX_LINES: usize = 16;
 
 /// What a program calls a section. It may hold any character, so it is displayed in quotes, with escapes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "String")]
 pub struct SectionName(String);
 
@@ -25,6 +22,11 @@ impl SectionName {
     pub fn new(name: &str) -> SectionName {
         let fits = |&end: &usize| name.is_char_boundary(end);
         SectionName(name[..(0..=MAX_NAME_BYTES).rfind(fits).unwrap_or(0)].into())
+    }
+
+    /// Without quotes or escapes.
+    pub fn as_str(&self) -> &str {
+        &self.0
     }
 }
 
@@ -51,7 +53,7 @@ pub struct Trouble {
     pub slow: u64,
     /// The longest of those.
     pub slowest_ms: u64,
-    /// The lines that they have most often lost on or waited for: offsets, with weights.
+    /// Release 0.3 listed the lines that held them up. [`contention`](crate::contention) has those now.
     lines: Vec<(u64, u64)>,
 }
 
@@ -60,31 +62,6 @@ impl Trouble {
     pub fn count_slow(&mut self, took: Duration) {
         self.slow += 1;
         self.slowest_ms = self.slowest_ms.max(took.as_millis() as u64);
-    }
-
-    /// Counts a loss or a wait at the line that holds `offset`.
-    pub fn count_line(&mut self, offset: u64) {
-        self.weigh_line(offset - offset % LINE_BYTES as u64, 1);
-    }
-
-    /// Whether the line that starts at `offset` is among those that hold them up.
-    pub fn has_line(&self, offset: u64) -> bool {
-        self.lines.iter().any(|line| line.0 == offset)
-    }
-
-    /// Misra and Gries's rule: the frequent lines stay, however many rare ones pass.
-    fn weigh_line(&mut self, offset: u64, weight: u64) {
-        match self.lines.iter_mut().find(|line| line.0 == offset) {
-            Some(line) => line.1 = line.1.saturating_add(weight),
-            None => self.lines.push((offset, weight)),
-        }
-        if self.lines.len() > MAX_LINES {
-            let least = self.lines.iter().map(|line| line.1).min().unwrap_or(0);
-            self.lines.retain_mut(|line| {
-                line.1 -= least;
-                line.1 > 0
-            });
-        }
     }
 }
 
@@ -116,9 +93,6 @@ impl Troubles {
             trouble.retries = trouble.retries.saturating_add(more.retries);
             trouble.slow = trouble.slow.saturating_add(more.slow);
             trouble.slowest_ms = trouble.slowest_ms.max(more.slowest_ms);
-            for &(offset, weight) in more.lines.iter().take(MAX_LINES) {
-                trouble.weigh_line(offset, weight);
-            }
         }
     }
 
@@ -143,19 +117,15 @@ mod tests {
     }
 
     #[test]
-    fn a_frequent_name_and_line_outlast_any_number_of_rare_ones() {
+    fn a_frequent_name_outlasts_any_number_of_rare_ones() {
         let (tally, mut total) = (Tally::default(), Troubles::default());
         let plan = SectionName::new("plan");
         for nth in 1..=1000 {
             tally.count_trouble(&SectionName::new(&nth.to_string()), |trouble| trouble.retries += 1);
-            tally.count_trouble(&plan, |trouble| {
-                trouble.retries += 1;
-                trouble.count_line(if nth % 5 == 0 { 8 } else { nth * 64 });
-            });
+            tally.count_trouble(&plan, |trouble| trouble.retries += 1);
             total.add(&tally.take().troubles);
         }
         let worst = total.worst_first();
         assert_eq!((worst.len(), &worst[0].name, worst[0].retries), (MAX_NAMES, &plan, 1000));
-        assert!(worst[0].has_line(0) && worst[0].lines.len() <= MAX_LINES);
     }
 }

@@ -101,6 +101,12 @@ fn the_guide_to_the_ordered_map() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn the_guide_to_conflicts() {
+    follow("docs/guides/conflicts.md", &[]);
+}
+
+#[test]
 fn the_guide_to_a_queues_calls() {
     follow("docs/guides/queue-calls.md", &["jobs"]);
 }

@@ -19,6 +19,19 @@ fn the_slow_log_names_sections() {
     }
 }
 
+#[test]
+fn conflicts_names_a_section_by_its_place() {
+    for (compiler, package) in [("g++", "holdfast-plain"), ("clang++", "holdfast-plain-clang")] {
+        let cluster = Cluster::start(1, 1);
+        let places =
+            run(&cluster, &compile(&cluster, compiler, &program("cpp/inside/places.cpp"), package), &[]);
+        let said = shell(&cluster, "holdfast conflicts --cluster cluster.toml");
+        assert_eq!(places.lines().count(), 5);
+        places.lines().for_each(|place| assert_says(&said, &format!("{place}\": ")));
+        assert_says(&said, "the procedure is not shared");
+    }
+}
+
 /// Runs the commands that follow `// gdb: ` in the program, and expects what follows ` => ` of each.
 fn check_in_gdb(compiler: &str, name: &str, package: &str) {
     let cluster = Cluster::start(1, 2);

@@ -53,6 +53,7 @@ pub fn as_user(cluster: &Cluster, command: impl AsRef<Path>) -> Command {
     let mut command = Command::new(command.as_ref());
     command.current_dir(cluster.folder()).env_remove("LD_LIBRARY_PATH").env_remove("MAKEFLAGS");
     command.env_remove("HOLDFAST_CHECK");
+    command.env("PATH", format!("{}/bin:{}", prefix().display(), env::var("PATH").unwrap_or_default()));
     command.env("PKG_CONFIG_PATH", prefix().join("lib/pkgconfig")).env("CMAKE_PREFIX_PATH", prefix());
     command
 }

@@ -196,7 +196,8 @@ impl Handle {
         self.expect_sizes(if self.has_string_keys() { STORED_STRING_BYTES } else { key_bytes }, value_bytes)
     }
 
-    pub(super) fn entry_bytes(&self) -> usize {
+    /// Of a key or a priority, and its value.
+    pub fn entry_bytes(&self) -> usize {
         self.key_bytes as usize + self.value_bytes as usize
     }
 }

@@ -94,7 +94,7 @@ pub mod raw {
     }
     /// A map that keeps its keys in order. The functions of [`map`] take it too, but for `scan`.
     pub mod ordered {
-        pub use crate::collections::ordered::{Direction, Order, create, range};
+        pub use crate::collections::ordered::{Direction, Order, create, has_node, range};
     }
     /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {

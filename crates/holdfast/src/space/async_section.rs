@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_client::Label;
 use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
 use holdfast_wire::Epoch;
@@ -179,11 +180,31 @@ impl AsyncSection {
     }
 
     /// Names the section, for the slow log, `holdfast conflicts` and `holdfast watch`. The name lasts through retries, and is cut
-    /// to 64 bytes. It leaves the process only if the section is retried, waits in line or is slow.
+    /// to 64 bytes. Without one, `holdfast conflicts` shows where the section was begun.
     pub fn set_name(&mut self, name: &str) {
         if self.in_executor.is_none() {
             self.attempt.set_section_name(name);
         }
+    }
+
+    /// For bindings: what `holdfast conflicts` calls the section unless it is given a name.
+    #[doc(hidden)]
+    pub fn set_label(&mut self, label: Label) {
+        self.attempt.set_label(label);
+    }
+
+    #[track_caller]
+    pub(super) fn begun_here(mut self) -> AsyncSection {
+        let place = std::panic::Location::caller();
+        self.set_label(Label::Place(place.file().as_bytes(), place.line()));
+        self
+    }
+
+    /// An async function cannot learn its caller, but a closure's type names the function that it is in.
+    pub(crate) fn begun_for<Body>(mut self, _: &Body) -> AsyncSection {
+        let function = std::any::type_name::<Body>().trim_end_matches("::{{closure}}");
+        self.set_label(Label::Place(function.as_bytes(), 0));
+        self
     }
 
     /// How many tries the section has begun, the present one included.

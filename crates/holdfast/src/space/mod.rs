@@ -256,15 +256,18 @@ impl Space {
     }
 
     /// Begins a section. This waits only while the compute node is rejoining after a fence, or starting I/O threads.
+    #[track_caller]
     pub fn begin(&self) -> Result<Section> {
         self.begin_blocking(Mode::Writing)
     }
 
     /// Begins a section that sees the space as of one moment, and neither blocks writers nor loses to them.
+    #[track_caller]
     pub fn begin_read_only(&self) -> Result<Section> {
         self.begin_blocking(Mode::ReadOnly)
     }
 
+    #[track_caller]
     fn begin_blocking(&self, mode: Mode) -> Result<Section> {
         self.refuse_if_inherited()?;
         refuse_in_procedure("begin a section")?;
@@ -285,22 +288,25 @@ impl Space {
             let deadline = port.now().saturating_add(time_left);
             block_on(shared.rejoined(&mut port, deadline)).map_err(|failure| self.describe(failure))?;
         }
-        Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
+        Ok(Section::new(AsyncSection::new(self.clone(), port, mode).begun_here()))
     }
 
     /// Never waits: while the compute node is rejoining, the first try fails as fenced. Inside a procedure every try
     /// fails as invalid.
+    #[track_caller]
     pub fn begin_async(&self) -> AsyncSection {
         self.begin_without_waiting(Mode::Writing)
     }
 
     /// As [`Space::begin_async`], for a section that reads one snapshot and writes nothing.
+    #[track_caller]
     pub fn begin_read_only_async(&self) -> AsyncSection {
         self.begin_without_waiting(Mode::ReadOnly)
     }
 
+    #[track_caller]
     fn begin_without_waiting(&self, mode: Mode) -> AsyncSection {
-        let mut section = AsyncSection::new(self.clone(), self.0.port(), mode);
+        let mut section = AsyncSection::new(self.clone(), self.0.port(), mode).begun_here();
         if let Err(refusal) = refuse_in_procedure("begin a section") {
             section.fail(refusal);
         }
@@ -312,12 +318,14 @@ impl Space {
     /// If the body returns an error its writes are dropped, and the error comes back only if what the body read was
     /// current; otherwise the body runs again. The timeout bounds each step, not the whole. A body that commits, retries or
     /// finishes its section fails the try as [`Error::Invalid`].
+    #[track_caller]
     pub fn run<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
         refuse_in_body_itself()?;
         self.begin()?.run(body)
     }
 
     /// As [`Space::run`], for a body that only reads. It sees one snapshot, and makes no writer fail.
+    #[track_caller]
     pub fn run_read_only<T, E: From<Error>>(
         &self,
         body: impl FnMut(&mut Section) -> Result<T, E>,
@@ -340,7 +348,7 @@ impl Space {
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
         refuse_in_body_itself()?;
-        self.begin_async().run(body).await
+        self.begin_async().begun_for(&body).run(body).await
     }
 
     /// [`Space::run_read_only`] as a future, for any runtime.
@@ -348,7 +356,7 @@ impl Space {
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.begin_read_only_async().run(body).await
+        self.begin_read_only_async().begun_for(&body).run(body).await
     }
 
     fn is_left_behind(&self) -> bool {

@@ -74,11 +74,7 @@ impl<P: Port> Try<P> {
     }
 
     fn note_committed(&mut self) {
-        let took = self.port.now().saturating_sub(self.began);
-        self.shared.tally.count_commit(took);
-        if took >= holdfast_wire::message::BEAT_INTERVAL {
-            self.count_trouble(|trouble| trouble.count_slow(took));
-        }
+        self.count_commit(self.port.now().saturating_sub(self.began));
         self.this.state = State::Committed;
         // The witness does not keep the salt of a try without a name.
         self.this.salt.take_if(|_| !self.this.is_named);

@@ -8,6 +8,7 @@ mod cached_lines;
 mod caching;
 mod committing;
 mod confirming;
+mod counting;
 mod history;
 mod moments;
 mod read_ahead;
@@ -27,13 +28,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
+use holdfast_wire::contention::Event;
 use holdfast_wire::ids::{Age, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
 use holdfast_wire::prefetch::{prefetch, warm};
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
-use holdfast_wire::troubles::{SectionName, Trouble};
+use holdfast_wire::troubles::SectionName;
 use rustc_hash::FxHashMap;
 
 use self::cached_lines::LineUse;
@@ -49,7 +51,7 @@ use crate::port::{
 };
 use crate::shared::SlotMap;
 use crate::slow_log::{Step, Timeline};
-use crate::{Shared, Stats};
+use crate::{Label, Shared, Stats};
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
 const MAX_BUFFER_BYTES: usize = 1 << 30;
@@ -105,6 +107,7 @@ pub struct Try<P: Port> {
     /// Of all the section's tries, if the process has a slow log.
     timeline: Option<Box<Timeline>>,
     section_name: Option<SectionName>,
+    label: Option<Label>,
     this: Progress,
 }
 
@@ -253,6 +256,7 @@ impl<P: Port> Try<P> {
             this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
             section_name: None,
+            label: None,
             port,
             shared,
             history: History::default(),
@@ -328,17 +332,6 @@ impl<P: Port> Try<P> {
         self.this.caller.age = self.age().of_call();
     }
 
-    /// Names the section for the slow log and the operator, from now on. An empty name is none.
-    pub fn set_section_name(&mut self, name: &str) {
-        self.section_name = (!name.is_empty()).then(|| SectionName::new(name));
-    }
-
-    fn count_trouble(&self, count: impl FnOnce(&mut Trouble)) {
-        if let Some(name) = &self.section_name {
-            self.shared.tally.count_trouble(name, count);
-        }
-    }
-
     /// Some of what the try has read, as a hint for an executor.
     pub fn lines_read(&self) -> Vec<Lines> {
         self.this.reads.read().take(MAX_CALL_HINTS).collect()
@@ -369,7 +362,9 @@ impl<P: Port> Try<P> {
             }
             if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
                 self.note_loss(offset / PAGE_BYTES as u64);
-                self.count_trouble(|trouble| trouble.count_line(offset));
+            }
+            if let Failure::Conflict(Some(offset)) = failure {
+                self.count_loss(offset);
             }
             if matches!(failure, Failure::Conflict(Some(_))) && self.deserves_longer_claims() {
                 self.history.lapses += 1;
@@ -580,7 +575,7 @@ impl<P: Port> Try<P> {
             self.shared.tally.count_retry();
         } else {
             self.shared.tally.count_retry();
-            self.count_trouble(|trouble| trouble.retries += 1);
+            self.count_retry();
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
@@ -819,9 +814,9 @@ impl<P: Port> Try<P> {
         for question in questions {
             if let Query::Read(read) = &question.query {
                 read.extents.iter().for_each(|&extent| self.history.note_queued(extent.into()));
-                self.count_trouble(|trouble| {
-                    read.extents.iter().for_each(|it| trouble.count_line(it.offset()))
-                });
+                if let Some(extent) = read.extents.first() {
+                    self.count_at(Event::Waited, Lines::at(extent.offset()));
+                }
             }
         }
     }

@@ -310,7 +310,7 @@ impl Page<'_> {
         self.entry.steps.lines()
     }
 
-    fn written_in(&self, line: usize) -> u64 {
+    pub fn written_in(&self, line: usize) -> u64 {
         if self.entry.lines >> line & 1 == 1 { self.written[self.entry.rank(line)] } else { 0 }
     }
 

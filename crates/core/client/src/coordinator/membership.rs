@@ -40,6 +40,9 @@ const BEATS_PER_SEARCH: usize = 32;
 const MOST_DIALS_PER_BEAT: usize = 2;
 /// While a reader's beats go unanswered, it shows its secret with one in so many.
 const BEATS_PER_PROOF: u64 = 3;
+/// How often conflicts are reported to the root, unless the whole cluster would then send more than so many reports.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REPORTS_PER_INTERVAL: u32 = 100;
 
 pub struct Membership {
     name: String,
@@ -55,6 +58,7 @@ pub struct Membership {
     /// The root has answered a beat. A section born before that would be older than everybody's, and jump the line.
     knows_time: bool,
     next_beat: Now,
+    next_report: Now,
     /// What tells this process from a [copy](holdfast_wire::copies) of it. It also counts the beats.
     voice: Voice,
     root_leader: Option<NodeId>,
@@ -111,6 +115,7 @@ impl Membership {
             has_left: false,
             knows_time: false,
             next_beat: now,
+            next_report: Now::ZERO,
             voice: Voice::default(),
             root_leader: None,
             heard_at: now,
@@ -290,6 +295,7 @@ impl Membership {
     pub fn leave(&mut self, clock: &Clock, router: &mut Router) -> bool {
         self.has_left = true;
         if let Some(epoch) = self.epoch {
+            self.report_contention(clock, router);
             self.tell_root(RootRequest::Leave(epoch), clock, router);
         }
         self.epoch.is_some()
@@ -357,7 +363,22 @@ impl Membership {
         self.search_for_cluster(&request, clock, router);
         self.tell_root(request, clock, router);
         self.prove(clock, router);
+        if self.epoch.is_some() && clock.now() >= self.next_report {
+            self.report_contention(clock, router);
+        }
         true
+    }
+
+    /// A process with a read-only key holds up nobody, and reports nothing.
+    fn report_contention(&mut self, clock: &Clock, router: &mut Router) {
+        let share = REPORT_INTERVAL * router.view().computes.len() as u32 / REPORTS_PER_INTERVAL;
+        self.next_report = clock.now() + share.max(REPORT_INTERVAL);
+        if let Some(report) = self.shared.contention.take()
+            && LEVELS.written(self.shared.level()) >= holdfast_wire::levels::Level::THIRD
+            && Peer::Compute(self.voice.name).is_trusted()
+        {
+            self.tell_root(RootRequest::Contention(Box::new(report)), clock, router);
+        }
     }
 
     fn join(&self, history: History, view_version: u64) -> RootRequest {

@@ -97,6 +97,16 @@ impl Workspace {
         }
     }
 
+    /// Whether the run was stopped for want of something, and is to be run again once that is there.
+    pub fn is_postponed(&self) -> bool {
+        matches!(self.stop, Some(Stop::Miss(_) | Stop::Away(_) | Stop::Later))
+    }
+
+    /// Whether the run has done something that only a section of its own can do.
+    pub fn is_unfit(&self) -> bool {
+        matches!(self.stop, Some(Stop::Unfit))
+    }
+
     /// Fails the run, unless it is over already. Returns what it has failed with.
     pub fn fail(&mut self, failure: Failure) -> Failure {
         self.stop(Stop::Failed(failure))

@@ -17,6 +17,7 @@ use holdfast_wire::voucher::Voucher;
 
 use super::balance::Balancer;
 use super::census::Census;
+use super::contention::Reports;
 use super::issuer::Issuer;
 use super::marks::Marks;
 use super::members::{Members, is_left_to_gateway};
@@ -44,6 +45,7 @@ pub(super) struct Leader {
     skipper: Skipper,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
+    pub contention: Reports,
 }
 
 impl Leader {
@@ -61,6 +63,7 @@ impl Leader {
             briefings: Briefings::default(),
             skipper: Skipper::default(),
             activity: Activity::default(),
+            contention: Reports::new(cx.clock.now),
         };
         if let Some(change) = timelines::first_change(&state.view, cx) {
             leader.log.propose(change);
@@ -106,6 +109,10 @@ impl Leader {
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch)) => {
                 self.members.handle_leave(peer, epoch, state, cx);
+                None
+            }
+            (Peer::Compute(_), RootRequest::Contention(report)) => {
+                self.contention.add(&report, cx.clock.now);
                 None
             }
             (Peer::Compute(peer), RootRequest::Prove { epoch, secret }) => {

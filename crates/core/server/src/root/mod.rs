@@ -5,6 +5,7 @@
 
 mod balance;
 mod census;
+mod contention;
 mod downtime;
 mod issuer;
 mod leader;
@@ -272,6 +273,15 @@ impl Root {
             status.open_sections = leader.members.open_sections();
             status.activity = leader.activity.clone();
         }
+    }
+
+    /// None unless it leads.
+    pub fn contention(
+        &self,
+        period: std::time::Duration,
+        cx: &Host,
+    ) -> Option<holdfast_wire::contention::Recent> {
+        self.leader.as_ref().map(|leader| leader.contention.recent(period, cx.clock.now))
     }
 
     pub fn save(&self) -> Bytes {

@@ -90,6 +90,8 @@ pub enum RootRequest {
         /// As in a `Join`.
         view_version: u64,
     },
+    /// From level 3: what a compute node's sections have met since its last such report. Not answered.
+    Contention(Box<crate::contention::Contention>),
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].

@@ -116,6 +116,10 @@ pub enum Message {
     },
     /// From level 3. What the worker has answered.
     JobReport(bytes::Bytes),
+    /// From level 3. From `holdfast conflicts`, about this last period. Only the root's leader answers, with `Contention`.
+    AskContention(Duration),
+    /// From level 3.
+    Contention(Box<crate::contention::Recent>),
 }
 
 impl Message {

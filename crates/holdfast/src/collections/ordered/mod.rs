@@ -147,3 +147,17 @@ pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
 pub(super) async fn expect_live(section: &mut AsyncSection, map: &Handle) -> Result<()> {
     Tree::of(map)?.expect_live(section).await.map(drop)
 }
+
+/// Whether the block at `addr` is one of the map's nodes. It reads no more than a lookup does.
+pub async fn has_node(section: &mut AsyncSection, map: &Handle, addr: Addr) -> Result<bool> {
+    let tree = Tree::of(map)?;
+    if section.inside(addr, tree.node_bytes).is_none() {
+        return Ok(false);
+    }
+    let link = [addr.0, section.load(Ptr::<u64>::at(addr)).await?];
+    let root = tree.expect_live(section).await?;
+    match tree.read_header(section, link).await?.filter(|node| node.height <= root.height) {
+        Some(node) => Ok(tree.locate(section, &node.first, node.height, Part::Header).await?.link == link),
+        None => Ok(false),
+    }
+}

@@ -8,7 +8,7 @@ use holdfast_wire::message::ProcedureId;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::procedures::{Defined, refuse_second_call};
-use super::refuse_in_body_itself;
+use super::{Calling, refuse_in_body_itself};
 use crate::{Addr, Result, Section, Space};
 
 /// One such procedure.
@@ -40,11 +40,11 @@ impl Space {
         refuse_in_body_itself()?;
         let defined: Arc<Defined> = self.0.calls.registry.built_in(procedure);
         match about {
-            Some(about) => self.call(&defined, None, about, input, output),
+            Some(about) => self.call(Calling::of(&defined), None, about, input, output),
             None => self
                 .0
                 .require_writing_key("make a call")
-                .and_then(|()| self.run_here_to_the_end(&defined, input, output)),
+                .and_then(|()| self.run_here_to_the_end(Calling::of(&defined), None, input, output)),
         }
     }
 }

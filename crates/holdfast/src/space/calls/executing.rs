@@ -17,9 +17,11 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use holdfast_client::Label;
 use holdfast_client::executor::{ExecutorConfig, Geometry, Procedures, Ran, Workspace, execute};
 use holdfast_client::recall_calls;
 use holdfast_transport::spawn_with_stack;
+use holdfast_wire::contention::{Decline, Event};
 use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ExecutorKey, ProcedureId};
 use holdfast_wire::space::LINE_BYTES;
 
@@ -302,6 +304,13 @@ impl Runner {
         paces.resize(len, Pace::default());
         work(&mut paces[procedure])
     }
+
+    fn decline(&self, call: &Call, why: Decline) -> Ran {
+        let key = super::short_id(call.procedure);
+        let ledger = &self.section.space().0.first_lane.shared.contention;
+        ledger.count(&Label::Place(b"", 0), |record| record.count(Event::Declined(why), key, 1));
+        Ran::Declined
+    }
 }
 
 impl Procedures for Runner {
@@ -327,20 +336,21 @@ impl Procedures for Runner {
         let Some(place) = self.ids.iter().position(|&id| id == call.procedure) else { return Ran::Declined };
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
-        let is_unfit =
-            pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed();
+        let is_slow = pace.declined_until > Some(began) || self.overran.contains(&call.id);
         let Offer { procedure, surroundings, .. } = &self.offers[place];
         let has_callers_conventions =
             |seen: &mut Sightings| surroundings.is_none_or(|it| seen.look() == Some(it.conventions));
         // A change is counted late, so the count is taken before the first look and after the last.
         let changes_before = locale_changes();
-        if is_unfit
-            || !procedure.has_this_threads_float_mode()
-            || !has_callers_conventions(&mut self.sightings)
-        {
-            return Ran::Declined;
+        if is_slow {
+            return self.decline(call, Decline::Slow);
         }
-        let Some(_exit_waits) = exits::Run::begin() else { return Ran::Declined };
+        if !procedure.has_this_threads_float_mode() || !has_callers_conventions(&mut self.sightings) {
+            return self.decline(call, Decline::Surroundings);
+        }
+        let Some(_exit_waits) = exits::Run::begin().filter(|_| !self.is_dismissed()) else {
+            return self.decline(call, Decline::Exiting);
+        };
         self.runs += 1;
         *lock(&self.watch.running) = Some((self.runs, call.id, place));
         let mut output = vec![0; procedure.raw.output_len];
@@ -359,14 +369,18 @@ impl Procedures for Runner {
         } else if pace.slow_runs > 0 {
             self.with_pace(place, |pace| pace.note_quick_run(ended));
         }
-        match result {
-            _ if exits::has_begun() || !has_callers_conventions(&mut self.sightings) => Ran::Declined,
-            Ok(()) if procedure.is_built_in() => Ran::Succeeded(without_last_zeros(&output)),
-            _ if locale_changes() != changes_before => Ran::Declined,
-            Ok(()) => Ran::Succeeded(output.into()),
-            Err(error) if error.is_retryable() => Ran::Declined,
-            Err(error) => Ran::Failed(encode_failure(&error).into()),
-        }
+        let why = match result {
+            _ if workspace.is_postponed() => return Ran::Declined,
+            _ if workspace.is_unfit() => Decline::Unfit,
+            _ if exits::has_begun() => Decline::Exiting,
+            _ if !has_callers_conventions(&mut self.sightings) => Decline::Surroundings,
+            Ok(()) if procedure.is_built_in() => return Ran::Succeeded(without_last_zeros(&output)),
+            _ if locale_changes() != changes_before => Decline::Surroundings,
+            Ok(()) => return Ran::Succeeded(output.into()),
+            Err(error) if error.is_retryable() => Decline::ByProcedure,
+            Err(error) => return Ran::Failed(encode_failure(&error).into()),
+        };
+        self.decline(call, why)
     }
 
     fn poll_errands(&mut self, context: &mut Context) {

@@ -5,7 +5,9 @@ use std::hash::Hash;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
+use holdfast_client::Label;
 use holdfast_wire::message::{MAX_CALL_BYTES, ProcedureId};
+use holdfast_wire::troubles::SectionName;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use rustc_hash::FxHashMap;
@@ -63,6 +65,7 @@ pub(super) struct Defined {
     /// None if its calls stay in their callers.
     pub id: Option<ProcedureId>,
     pub raw: RawProcedure,
+    pub label: Label,
     sharing: Sharing,
     /// Another library may come to lie at the address of its code.
     build: Option<u128>,
@@ -215,7 +218,14 @@ impl Registry {
             }
             _ => None,
         };
-        let defined = Arc::new(Defined { id, build: identify_alone(raw.code), raw, sharing, float_mode });
+        let defined = Arc::new(Defined {
+            id,
+            label: Label::Name(SectionName::new(&String::from_utf8_lossy(name))),
+            build: identify_alone(raw.code),
+            raw,
+            sharing,
+            float_mode,
+        });
         let definitions = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
         let Some(former) = definitions.by_name.get(name) else {
             definitions.by_name.insert(name.into(), defined.clone());
@@ -246,6 +256,7 @@ impl Registry {
             let BuiltIn { body, output_len, .. } = *procedure;
             let defined = Arc::new(Defined {
                 id: Some(id),
+                label: Label::Place(b"a queue's own call", 0),
                 raw: RawProcedure {
                     body: Box::new(body),
                     output_len,

@@ -90,6 +90,7 @@ impl Space {
     ///
     /// Publish them by setting a root, or by storing a pointer in an older block. Others see all of the load or none. If it fails,
     /// or its process dies, its memory is freed.
+    #[track_caller]
     pub fn load<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
         refuse_in_body_itself()?;
         self.begin_load()?.run(body)
@@ -101,10 +102,11 @@ impl Space {
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
         refuse_in_body_itself()?;
-        self.begin_load_async().run(body).await
+        self.begin_load_async().begun_for(&body).run(body).await
     }
 
     /// As [`Space::begin`], for a [load](Space::load).
+    #[track_caller]
     pub fn begin_load(&self) -> Result<Section> {
         let mut section = self.begin()?;
         section.0.load = Some(Box::new(Load { is_blocking: true, ..Load::default() }));
@@ -112,6 +114,7 @@ impl Space {
     }
 
     /// As [`Space::begin_async`], for a [load](Space::load).
+    #[track_caller]
     pub fn begin_load_async(&self) -> AsyncSection {
         let mut section = self.begin_async();
         section.load = Some(Box::default());
