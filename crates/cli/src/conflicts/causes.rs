@@ -159,25 +159,40 @@ impl<'a> Touches<'a> {
         touches
     }
 
-    /// The shares of one loss. The loser's own retry commits there too, so it counts as its own rival only if it `overlaps`, or has no other.
-    fn blame(&self, loser: &str, overlaps: bool, event: Event, line: u64, place: &Place) -> Weights<'a> {
-        let rivals = |seen: Option<&Weights<'a>>, with_itself: bool| {
+    /// The sections that were seen there, and pass the test.
+    fn seen_at(
+        &self,
+        loser: &str,
+        line: u64,
+        place: &Place,
+        may_win: impl Fn(Toucher) -> bool,
+    ) -> Weights<'a> {
+        let among = |seen: Option<&Weights<'a>>| {
             let mut weights = seen.cloned().unwrap_or_default();
-            weights.retain(|&(name, writes), weight| {
-                *weight > 0.0 && (writes || event == Event::LostWriting) && (with_itself || name != loser)
-            });
+            weights.retain(|&toucher, weight| *weight > 0.0 && may_win(toucher));
             weights
         };
-        let mut weights = rivals(self.by_line.get(&line), overlaps);
+        let mut weights = among(self.by_line.get(&line));
         if weights.keys().all(|it| it.0 == loser) {
             let large_block = place.block.filter(|it| it.1 > SMALL_BLOCK);
-            for (rival, average) in rivals(large_block.and_then(|it| self.by_block.get(&it.0)), overlaps) {
+            for (rival, average) in among(large_block.and_then(|it| self.by_block.get(&it.0))) {
                 weights.entry(rival).or_insert(average);
             }
         }
+        if weights.is_empty() { among(self.by_object.get(&place.object)) } else { weights }
+    }
+
+    /// The shares of one loss. The loser's own retry commits there too, so it counts as its own rival only if it `overlaps`, or has no other.
+    fn blame(&self, loser: &str, overlaps: bool, event: Event, line: u64, place: &Place) -> Weights<'a> {
+        let seen = |with_readers: bool, with_itself: bool| {
+            self.seen_at(loser, line, place, |(name, writes)| {
+                (writes || with_readers) && (name != loser || with_itself)
+            })
+        };
+        let mut weights = seen(event == Event::LostWriting, overlaps);
         for with_itself in [overlaps, true] {
             if weights.is_empty() {
-                weights = rivals(self.by_object.get(&place.object), with_itself);
+                weights = seen(event != Event::LostReading, with_itself);
             }
         }
         let total: f64 = weights.values().sum();

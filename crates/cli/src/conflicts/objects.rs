@@ -14,6 +14,7 @@ use super::search;
 use crate::roots::{self, Root};
 use crate::show::reader::name_of;
 
+pub const BOOKS: &str = "(the allocator, or the table of roots)";
 const BLOCK_ALIGN: u64 = 16;
 const MAX_FIELDS: usize = 4;
 
@@ -159,7 +160,7 @@ impl Objects {
             block: None,
         };
         if span.offset >= self.border {
-            return nowhere("(the allocator, or the table of roots)");
+            return nowhere(BOOKS);
         }
         let Some(start) = addresses_in(span).find_map(|addr| self.blocks.start_of(addr)) else {
             return nowhere("(freed blocks, or others)");

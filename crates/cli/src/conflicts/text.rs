@@ -7,6 +7,7 @@ use holdfast::SPACE_BASE;
 use holdfast_wire::contention::Decline;
 
 use super::causes::{Cause, Declined, Object, Report, Section, Winner};
+use super::objects::BOOKS;
 
 const CAUSES_SHOWN: usize = 4;
 const WINNERS_SHOWN: usize = 3;
@@ -64,7 +65,7 @@ impl Display for Report {
         self.advise(f)?;
         if !self.holdups.is_empty() {
             writeln!(f, "\nThreads that others have waited for, latest first")?;
-            for holdup in &self.holdups {
+            for holdup in self.holdups.iter().take(CAUSES_SHOWN) {
                 writeln!(f, "  {:#x}  {holdup}", SPACE_BASE + holdup.seen.offset)?;
             }
             writeln!(f, "{FIND_THE_THREAD}")?;
@@ -79,8 +80,11 @@ impl Report {
         let by_calls = self.sections.iter().filter(|it| !it.declined.is_empty()).flat_map(|it| &it.causes);
         let of_calls = BTreeSet::from_iter(by_calls.map(|cause| &cause.object));
         let is_queued_for = |it: &&Object| it.waiting_now >= WAITING_FOR_A_CALL || it.waits > it.losses;
-        if let Some(busy) =
-            self.objects.iter().filter(is_queued_for).find(|it| !of_calls.contains(&it.object))
+        if let Some(busy) = self
+            .objects
+            .iter()
+            .filter(is_queued_for)
+            .find(|it| it.object != BOOKS && !of_calls.contains(&it.object))
         {
             writeln!(f, "\nSections wait in line for {}.\n{ONE_AT_A_TIME}", plain(&busy.object))?;
         }

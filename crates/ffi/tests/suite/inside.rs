@@ -21,10 +21,13 @@ fn the_slow_log_names_sections() {
 
 #[test]
 fn conflicts_names_a_section_by_its_place() {
-    for (compiler, package) in [("g++", "holdfast-plain"), ("clang++", "holdfast-plain-clang")] {
+    for compiler in ["g++", "clang++ -std=c++17"] {
         let cluster = Cluster::start(1, 1);
-        let places =
-            run(&cluster, &compile(&cluster, compiler, &program("cpp/inside/places.cpp"), package), &[]);
+        let places = run(
+            &cluster,
+            &compile(&cluster, compiler, &program("cpp/inside/places.cpp"), "holdfast-plain"),
+            &[],
+        );
         let said = shell(&cluster, "holdfast conflicts --cluster cluster.toml");
         assert_eq!(places.lines().count(), 5);
         places.lines().for_each(|place| assert_says(&said, &format!("{place}\": ")));

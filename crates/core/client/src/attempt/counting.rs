@@ -9,10 +9,12 @@ use holdfast_wire::troubles::{SectionName, Trouble};
 
 use super::Try;
 use crate::Label;
-use crate::port::{Port, Role};
+use crate::port::{Port, Query, Question, Role};
 
 /// A sample has at most so many of a commit's written lines, and as many of the others.
 const LINES_PER_SAMPLE: usize = 32;
+/// In pages.
+const NARROW_FETCH: usize = 3;
 
 impl<P: Port> Try<P> {
     /// Names the section for the slow log and the operator, from now on. An empty name is none.
@@ -48,7 +50,19 @@ impl<P: Port> Try<P> {
         self.count_at(event, line);
     }
 
-    pub(super) fn count_at(&self, event: Event, line: Lines) {
+    /// It is not told which of the lines was the busy one. Of a wide fetch, only one that it has lost on is likely.
+    pub(super) fn count_wait(&self, questions: &[Question]) {
+        let extents = questions.iter().flat_map(|question| match &question.query {
+            Query::Read(read) => &read.extents[..],
+            _ => &[],
+        });
+        let lost_on = extents.clone().find(|&&extent| self.history.has_lost_on(extent.into()));
+        if let Some(extent) = lost_on.or(extents.clone().next().filter(|_| questions.len() <= NARROW_FETCH)) {
+            self.count_at(Event::Waited, Lines::at(extent.offset()));
+        }
+    }
+
+    fn count_at(&self, event: Event, line: Lines) {
         self.count(|record| {
             record.note_try(
                 self.this.caller.epoch,

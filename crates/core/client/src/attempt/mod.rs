@@ -28,7 +28,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::contention::Event;
 use holdfast_wire::ids::{Age, GroupId, HomeId, Salt, TryId, TryName};
 use holdfast_wire::message::BEAT_INTERVAL;
 use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
@@ -811,12 +810,10 @@ impl<P: Port> Try<P> {
 
     fn note_queued(&mut self, questions: &[Question]) {
         self.this.was_queued = true;
+        self.count_wait(questions);
         for question in questions {
             if let Query::Read(read) = &question.query {
                 read.extents.iter().for_each(|&extent| self.history.note_queued(extent.into()));
-                if let Some(extent) = read.extents.first() {
-                    self.count_at(Event::Waited, Lines::at(extent.offset()));
-                }
             }
         }
     }
