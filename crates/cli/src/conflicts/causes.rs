@@ -10,6 +10,7 @@ use holdfast::SPACE_BASE;
 use holdfast_admin::Holdup;
 use holdfast_wire::contention::{Contention, Decline, Event, Recent, Record, Span};
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT};
+use holdfast_wire::troubles::SectionName;
 use serde::Serialize;
 
 use super::objects::{Objects, Place};
@@ -89,6 +90,8 @@ struct Touches<'a> {
     /// For an average line of the block.
     by_block: HashMap<u64, Weights<'a>>,
     by_object: HashMap<String, Weights<'a>>,
+    /// For each object, the fields that are written together.
+    fields: HashMap<String, BTreeSet<String>>,
 }
 
 /// With its section's name. A peer's offset may be wild.
@@ -150,8 +153,13 @@ impl<'a> Touches<'a> {
             let add = |weights: &mut Weights<'a>, weight: f64| {
                 *weights.entry((name, event == Event::Wrote)).or_default() += weight
             };
-            add(touches.by_line.entry(line_of(span)).or_default(), count as f64);
-            if let Place { object, block: Some((start, len)), .. } = objects.place_of(span) {
+            // A sampled line stands for others too, but it was touched at most once in each commit.
+            let commits = contention.sections[&SectionName::new(name)].commits;
+            add(touches.by_line.entry(line_of(span)).or_default(), count.min(commits) as f64);
+            if let Place { object, fields, block: Some((start, len)), .. } = objects.place_of(span) {
+                if event == Event::Wrote {
+                    touches.fields.entry(object.clone()).or_default().insert(fields);
+                }
                 add(touches.by_block.entry(start).or_default(), count as f64 / len.div_ceil(LINE) as f64);
                 add(touches.by_object.entry(object).or_default(), count as f64);
             }
@@ -215,7 +223,13 @@ impl Report {
             *lines.entry(line).or_default() += count;
         };
         for (name, event, Span { offset: line, .. }, count) in events(contention).filter(|it| is_loss(it.1)) {
-            let place = objects.place_of(focus.on(line));
+            let mut place = objects.place_of(focus.on(line));
+            // No write was sampled on this line, and all the others were of the same fields.
+            if let Some(fields) = touches.fields.get(&place.object).filter(|it| it.len() == 1)
+                && let Some(only) = fields.first().filter(|only| place.fields.contains(*only))
+            {
+                place.fields = only.clone();
+            }
             let (losses, waits) = if event == Event::Waited { (0, count) } else { (count, 0) };
             sum(&place, line, count, &|it| (it.losses, it.waits) = (it.losses + losses, it.waits + waits));
             let shares = touches.blame(name, overlapping.contains(name), event, line, &place);

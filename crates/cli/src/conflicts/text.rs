@@ -79,7 +79,8 @@ impl Report {
         // A call that is declined has taken that advice already.
         let by_calls = self.sections.iter().filter(|it| !it.declined.is_empty()).flat_map(|it| &it.causes);
         let of_calls = BTreeSet::from_iter(by_calls.map(|cause| &cause.object));
-        let is_queued_for = |it: &&Object| it.waiting_now >= WAITING_FOR_A_CALL || it.waits > it.losses;
+        let all: u64 = self.objects.iter().map(|it| it.losses + it.waits).sum();
+        let is_queued_for = |it: &&Object| it.waiting_now >= WAITING_FOR_A_CALL || it.waits > all / 3;
         if let Some(busy) = self
             .objects
             .iter()

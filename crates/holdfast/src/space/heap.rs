@@ -94,6 +94,7 @@ impl AsyncSection {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         if let Some(start) = section.alloc_block(len as u64, near).await? {
             section.check_block(start, len as u64, Checks::note_alloc)?;
+            section.attempt.note_new_block(start, len as u64);
             return Ok(Addr::at_offset(start));
         }
         let space_bytes = section.space().len_bytes();

@@ -13,6 +13,7 @@ use crate::port::{Port, Query, Question, Role};
 
 /// A sample has at most so many of a commit's written lines, and as many of the others.
 const LINES_PER_SAMPLE: usize = 32;
+const MAX_NEW_BLOCKS: usize = 16;
 /// In pages.
 const NARROW_FETCH: usize = 3;
 
@@ -28,6 +29,14 @@ impl<P: Port> Try<P> {
     /// What `holdfast conflicts` calls the section until it is named. One with no label is not counted.
     pub fn set_label(&mut self, label: Label) {
         self.label = Some(label);
+    }
+
+    /// The try has allocated this block. Filling a large one would otherwise pass for the cause of later conflicts there.
+    #[inline]
+    pub fn note_new_block(&mut self, offset: u64, len: u64) {
+        if len >= PAGE_BYTES as u64 && self.this.new_blocks.len() < MAX_NEW_BLOCKS {
+            self.this.new_blocks.push(offset..offset + len);
+        }
     }
 
     /// Lets `count` add to the record of the section's label.
@@ -108,8 +117,9 @@ impl<P: Port> Try<P> {
             return;
         }
         let offset_of = |page, line| page * PAGE_BYTES as u64 + (line * LINE_BYTES) as u64;
+        let is_old = |page| !self.this.new_blocks.iter().any(|block| block.contains(&offset_of(page, 0)));
         let written = || {
-            writes.pages().flat_map(move |(number, page)| {
+            writes.pages().filter(move |it| is_old(it.0)).flat_map(move |(number, page)| {
                 each_line(page.put_lines() | page.added_lines()).map(move |line| {
                     // An add does not say which bytes it changes.
                     let bytes = Some(page.written_in(line)).filter(|&bytes| bytes != 0).unwrap_or(u64::MAX);
@@ -120,7 +130,7 @@ impl<P: Port> Try<P> {
             })
         };
         let only_read = || {
-            reads.read().flat_map(move |Lines { page, mask }| {
+            reads.read().filter(move |it| is_old(it.page)).flat_map(move |Lines { page, mask }| {
                 let written = writes.page(page).map_or(0, |it| it.put_lines() | it.added_lines());
                 each_line(mask & !written).map(move |line| offset_of(page, line))
             })

@@ -133,6 +133,8 @@ struct Progress {
     forgot_reads: bool,
     lines: LineUse,
     scans: Scans,
+    /// Some of the large blocks that it has allocated. Nobody loses to its writes there.
+    new_blocks: Vec<std::ops::Range<u64>>,
     began: Now,
     /// How long it has waited for the cluster, if it is a retry.
     waited: Duration,
@@ -208,6 +210,7 @@ impl Progress {
             forgot_reads: false,
             lines: LineUse::default(),
             scans: Scans::default(),
+            new_blocks: Vec::new(),
             began,
             waited: Duration::ZERO,
             extensions: 0,
