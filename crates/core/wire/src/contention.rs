@@ -207,7 +207,10 @@ fn thin_list(list: &mut Vec<(u64, u64)>, most: usize) {
     if list.len() <= most {
         return;
     }
-    let total = list.iter().fold(0_u64, |sum, it| sum.saturating_add(it.1));
+    // A peer's counts may be wild.
+    let most_each = u64::MAX / list.len() as u64;
+    list.iter_mut().for_each(|it| it.1 = it.1.min(most_each));
+    let total: u64 = list.iter().map(|it| it.1).sum();
     let threshold = total.div_ceil(most as u64 - 1).max(1);
     let mut group = (0, 0_u64);
     for (key, count) in std::mem::take(list) {
@@ -215,7 +218,7 @@ fn thin_list(list: &mut Vec<(u64, u64)>, most: usize) {
             list.push((key, count));
             continue;
         }
-        group.1 = group.1.saturating_add(count);
+        group.1 += count;
         if xxh3_64_with_seed(&key.to_le_bytes(), total ^ group.1) % group.1.max(1) < count {
             group.0 = key;
         }

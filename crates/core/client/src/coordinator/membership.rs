@@ -21,6 +21,7 @@ use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
 use holdfast_wire::levels::LEVELS;
 use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
 use holdfast_wire::time::{Now, Uptime};
+use holdfast_wire::timers::CHORE_INTERVAL;
 use holdfast_wire::view::View;
 use holdfast_wire::view::restores::Purpose;
 
@@ -40,8 +41,7 @@ const BEATS_PER_SEARCH: usize = 32;
 const MOST_DIALS_PER_BEAT: usize = 2;
 /// While a reader's beats go unanswered, it shows its secret with one in so many.
 const BEATS_PER_PROOF: u64 = 3;
-/// How often conflicts are reported to the root, unless the whole cluster would then send more than so many reports.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Conflicts are reported to the root once in each chore interval, unless the whole cluster would then send more reports than this.
 const REPORTS_PER_INTERVAL: u32 = 100;
 
 pub struct Membership {
@@ -371,8 +371,8 @@ impl Membership {
 
     /// A process with a read-only key holds up nobody, and reports nothing.
     fn report_contention(&mut self, clock: &Clock, router: &mut Router) {
-        let share = REPORT_INTERVAL * router.view().computes.len() as u32 / REPORTS_PER_INTERVAL;
-        self.next_report = clock.now() + share.max(REPORT_INTERVAL);
+        let share = CHORE_INTERVAL * router.view().computes.len() as u32 / REPORTS_PER_INTERVAL;
+        self.next_report = clock.now() + share.max(CHORE_INTERVAL);
         if let Some(report) = self.shared.contention.take()
             && LEVELS.written(self.shared.level()) >= holdfast_wire::levels::Level::THIRD
             && Peer::Compute(self.voice.name).is_trusted()

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use holdfast_wire::contention::{Contention, KEYS_PER_PERIOD, Recent};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
-const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
+/// An operator asks about last night, whatever the failover time.
 const KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 /// No longer period takes up more than one part in so many of its age.
 const PRECISION: u32 = 5;
@@ -31,7 +32,7 @@ impl Reports {
     }
 
     pub fn add(&mut self, report: &Contention, now: Now) {
-        if self.periods.last().is_none_or(|period| now >= period.first + SHORTEST_PERIOD) {
+        if self.periods.last().is_none_or(|period| now >= period.first + CHORE_INTERVAL) {
             self.join_old_periods(now);
             self.periods.push(Period { first: now, last: now, counts: Contention::default() });
         }
@@ -76,7 +77,7 @@ mod tests {
         one_retry.count(SectionName::default(), 1, |record| record.retries = 1);
         let (mut reports, mut now) = (Reports::new(Now::ZERO), Now::ZERO);
         for _ in 0..120_000 {
-            now += SHORTEST_PERIOD;
+            now += CHORE_INTERVAL;
             reports.add(&one_retry, now);
             assert!(reports.periods.len() < 100);
         }
