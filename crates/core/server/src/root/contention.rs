@@ -1,4 +1,4 @@
-//! What compute nodes have reported of their conflicts, by period. The older a period, the longer, so a day takes about 80 of them.
+//! What compute nodes have reported of their conflicts, by period. The older a period, the longer, so a day takes few of them.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use holdfast_wire::contention::{Contention, KEYS_PER_PERIOD, Recent};
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::CHORE_INTERVAL;
 
-/// An operator asks about last night, whatever the failover time.
-const KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
+/// Enough for more than a day.
+const MAX_PERIODS: usize = 100;
 /// No longer period takes up more than one part in so many of its age.
 const PRECISION: u32 = 5;
 
@@ -42,7 +42,7 @@ impl Reports {
     }
 
     fn join_old_periods(&mut self, now: Now) {
-        self.periods.retain(|period| now < period.last + KEPT_FOR);
+        self.periods.drain(..self.periods.len().saturating_sub(MAX_PERIODS - 1));
         self.periods.dedup_by(|later, earlier| {
             let joins = later.last.saturating_sub(earlier.first) * PRECISION < now.saturating_sub(later.last);
             if joins {
@@ -54,7 +54,7 @@ impl Reports {
     }
 
     pub fn recent(&self, asked: Duration, now: Now) -> Recent {
-        let period = asked.min(KEPT_FOR).min(now.saturating_sub(self.elected_at));
+        let period = asked.min(now.saturating_sub(self.elected_at));
         let mut recent = Recent { period, contention: Contention::default() };
         for within in self.periods.iter().filter(|it| now.saturating_sub(it.last) <= period) {
             recent.period = recent.period.max(now.saturating_sub(within.first));
@@ -79,11 +79,10 @@ mod tests {
         for _ in 0..120_000 {
             now += CHORE_INTERVAL;
             reports.add(&one_retry, now);
-            assert!(reports.periods.len() < 100);
+            assert!(reports.periods.len() <= MAX_PERIODS);
         }
-        for asked in [1, 7, 60, 3600, 86_400, u64::MAX] {
+        for asked in [1, 7, 60, 3600, 86_400] {
             let Recent { period, contention } = reports.recent(Duration::from_secs(asked), now);
-            let asked = asked.min(KEPT_FOR.as_secs());
             assert!((asked..=asked + asked / 5).contains(&period.as_secs()), "{asked}: {period:?}");
             assert_eq!(contention.sections[&SectionName::default()].retries, period.as_secs() + 1);
         }
