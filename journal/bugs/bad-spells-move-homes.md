@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: Where several busy nodes share a core, and hosts now and then take most of a machine's time for a second, homes change leaders for no gain, and sections take 2 to 4 s.
+summary: Where several busy nodes share a core, and hosts now and then take most of a machine's time for a second, a leader that is silent for 0.75 s is replaced for no gain, and sections take 2 to 5 s.
 workaround: Give each node a core of its own, or raise `--failover-ms`.
 tests: [`bad_spells_on_crowded_machines_convict_nobody`](../../testing/sim/tests/suite/stolen.rs)
 ---
@@ -9,12 +9,12 @@ tests: [`bad_spells_on_crowded_machines_convict_nobody`](../../testing/sim/tests
 
 **Found by** [a check](../runs/checks-0.4-health.md) of [one verdict](../decisions/one-verdict.md), in the simulator. Release 0.3.0 has more such elections.
 
-**How it shows.** Sixteen machines have four nodes and a program on one core. In each second one of them loses 78% of its time. In 20 s, four seeds had 4, 2, 7 and 8 elections, and slowest sections of 4.1, 2.2, 2.2 and 2.4 s.
-In three of them a node was found to limp. Nothing is lost.
+**How it shows.** Sixteen machines have four nodes and a program on one core. In each second one of them loses 78% of its time. In 20 s, eight seeds had 8, 0, 8, 2, 0, 2, 4 and 0 elections, and slowest sections of 1.7 to 5.5 s. Nothing is lost.
 
-**Cause.** In the one run that was traced, followers stood after 0.36 s of silence, and a node whose rounds took 150 to 230 ms was accused by three peers. Both were in the first two seconds of theft, when nobody had seen a spell yet.
-The slow sections were not traced. One run had one of 2.2 s with no election.
+**Cause.** In such a spell a node's round can take longer than the 750 ms that its followers wait. In the first second of load they wait only 200 to 500 ms. A section that needs the machine waits for several such rounds, with or without an election.
 
-**Tried, and left out.** With 750 ms in place of 500 for a machine whose host steals, the same seeds had 4, 0, 7 and 4 elections, and sections as slow. Such a machine's death then took sections to 1.3 s in place of 1.0.
+**What is cured.** Nodes were also found to limp, in three seeds of four. [None is now](../decisions/one-verdict.md#crowded-machines), in eight.
 
-**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` demands no limp, no election and the 2 s. It is expected to fail.
+**Why it is open.** A longer wait would add as much to the death of such a machine, which takes sections to 1.3 s already.
+
+**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` demands no limp, no election and the 2 s. It passes under two seeds of eight.

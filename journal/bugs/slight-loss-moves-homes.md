@@ -1,9 +1,5 @@
 ---
-status: open
-kind: slow
-summary: When all links begin to lose a few percent of their packets, a busy node may take that for its own fault, and hand over its homes once.
-workaround: Mend the network.
-tests: [`nor_does_its_onset`](../../testing/sim/tests/suite/grey.rs)
+status: fixed
 ---
 # slight-loss-moves-homes: a slight loss everywhere causes needless elections
 
@@ -29,6 +25,8 @@ That left up to five elections in a minute near the threshold.
 
 **Fix of most of the rest.** Where most of a node's other peers have lost packets within 5 s, a link must lose six packets more than 12% would. A machine that alone loses packets is still held to 4%, by itself or by its peers.
 
-**Why it is open.** In a loss's first half second the quiet links have lost nothing yet. The peers of the busiest node therefore hold their links to it to 4%, and it limps by their word. [Another seed showed that](../runs/checks-0.4-health.md).
+**Fix of its onset.** In a loss's first half second most quiet links have lost nothing yet. So the peers of the busiest node held their links to it to 4%, and it limped by their word. [Another seed showed that](../runs/checks-0.4-health.md).
+Now one other peer's losses are enough for the higher bar. Onsets of 5 or 8% everywhere moved homes in 23 of 900 runs before, and in 1 of 1,200 after. A rule that counts packets cannot get to none.
+A node that alone loses 5, 10 or 20% hands over within 2 s as often as before: in 32, 40 and 40 of 40 runs. While a second link loses a packet now and then, one that loses under 12% keeps its homes.
 
-**Tests.** `grey::a_slight_loss_that_all_suffer_causes_no_election` and `nor_does_one_that_is_near_the_threshold`, which passes under most seeds. `nor_does_its_onset` tries 40, and may fail.
+**Tests.** `grey::a_slight_loss_that_all_suffer_causes_no_election`, `nor_does_one_that_is_near_the_threshold` and `nor_does_its_onset`.

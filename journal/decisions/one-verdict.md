@@ -27,6 +27,22 @@ The simulator's cores can now lose time to a host, in stops of random length ([s
 The slowest section in those spells was 1.9 to 3.3 s before, and 2.0 to 4.4 s in three runs after. It is not cured.
 A program's lateness is now weighed by the same function.
 
+## Crowded machines
+A run of 1,000 nodes on 250 machines of one core then had some 900 elections in 4.5 minutes, with no fault. The logs give 609 verdicts of a node on itself, and in 584 of them fewer than two peers accused it: it was the rule on stolen time.
+Theft there is not one sick host's. It wanders with the load, and took 113 of the 250 machines past the bar. Each node waited for its core ten times as long as it ran, so no heir had room.
+Followers also stood 67 times against a leader that lagged, and 24 times after 0.3 to 0.67 s of silence.
+
+A node is now *crowded* while it waits for a core longer than it runs. These figures are from the simulator:
+
+| change | before | after |
+|---|---|---|
+| Stolen time convicts nobody whose peers are crowded. | Two of nine crowded machines that lose 55%: 6 elections, in each of four seeds | none, and the same rate |
+| A crowded node expects bad spells from the start, does not count a long silence as delay, and waits 750 ms where hosts steal. | A node limped in three of four runs of bad spells. | in none of eight. [The silences remain.](../bugs/bad-spells-move-homes.md) |
+| The peers' longest trips raise the bar only for one that is silent or has long rounds. One that runs, and is late, has a bad link. | A late leader on crowded cores led for 1.3 to 1.5 s. | 0.5 to 0.6 s |
+| A relapse is a conviction after the node has got a home back. | Spells of one limp cost 25 s of rest. | 5 s |
+
+We also tried to drop the memory of long trips, and scale the bar by the peers' median trip. The median is 2 to 3 ms even among crowded machines, so that gave 4 to 14 elections in the bad spells.
+
 ## What failed
 - **Using the timeouts' lateness as the standard.** It remembers a peer that has limped, and a node's own limp, for 40 s. So the next fault took over 2 s to find. The standard now forgets trips that led to a verdict.
 - **Stolen time averaged over four seconds,** with a lower bar for any node under suspicion. Two bad seconds convicted a machine, and the verdict then fed itself at 26% against 6%.

@@ -11,6 +11,8 @@ use holdfast_wire::links::CoreUse;
 const SATURATED_PERCENT: u8 = 85;
 /// One that has work for less could lead another home.
 const OCCUPIED_PERCENT: u8 = 40;
+/// Merely waking up takes less.
+const IDLE_PERCENT: u8 = 3;
 /// A node that gets so many times less of a core than another is starved.
 const TIMES_STARVED: u8 = 3;
 /// A probe waits for two rounds, and is likelier to meet long ones.
@@ -31,6 +33,11 @@ pub fn blend(mean: CoreUse, sample: CoreUse) -> CoreUse {
 
 pub fn is_saturated(node: CoreUse) -> bool {
     node.wanted >= SATURATED_PERCENT
+}
+
+/// For how much more of its time a loop waits for a core than it runs. If that is positive, its machine is *crowded*.
+pub fn crowding(node: CoreUse) -> f32 {
+    f32::from(node.wanted.saturating_sub(node.got)) - f32::from(node.got.max(IDLE_PERCENT))
 }
 
 /// Bursts fill a working node's links for a moment, and are over before its homes could have moved. A node that has failed leaves the

@@ -28,6 +28,8 @@ pub struct Record {
     /// A conviction counts too.
     suspected_at: Option<Now>,
     relapses: usize,
+    /// It has been given a home since its last conviction.
+    has_led_again: bool,
     led: usize,
     inherited: usize,
     excused_until: Now,
@@ -42,6 +44,7 @@ impl Record {
             convicted: None,
             suspected_at: None,
             relapses: 0,
+            has_led_again: false,
             led: 0,
             inherited: 0,
             excused_until: Now::ZERO,
@@ -53,6 +56,7 @@ impl Record {
     pub(crate) fn note_inherited(&mut self, homes: usize, led: usize, is_prompt: bool, now: Now) -> bool {
         // A home that it led before, and for which the root now prefers another, is no new work.
         let leads_more = led > std::mem::replace(&mut self.led, led);
+        self.has_led_again |= leads_more;
         let is_more = homes > std::mem::replace(&mut self.inherited, homes) && leads_more;
         // New work does not explain a limp that came before it.
         let is_more = is_more && self.limped_within(self.timers.give_up, now).is_none();
@@ -91,14 +95,12 @@ impl Record {
     pub(crate) fn convict(&mut self, limp: Limp, now: Now) {
         if self.limped_within(self.shunned_for(), now).is_none() {
             tracing::warn!(?limp, "this node limps");
-            let is_within = |span| self.limped_within(span, now).is_some();
-            self.relapses = match (is_within(self.rest()), is_within(self.rest() + self.timers.memory)) {
-                // Near the threshold, spells come and go. It has not been given any work since the last.
-                (true, _) => self.relapses.max(1),
-                (false, true) => (self.relapses + 1).min(RESTS.len() - 1),
-                (false, false) => 0,
-            };
         }
+        let is_relapse = std::mem::take(&mut self.has_led_again);
+        self.relapses = match self.limped_within(self.rest() + self.timers.memory, now) {
+            Some(_) => (self.relapses + usize::from(is_relapse)).min(RESTS.len() - 1),
+            None => 0,
+        };
         self.convicted = Some((limp, now));
         self.suspect(now);
     }

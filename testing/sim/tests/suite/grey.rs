@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use holdfast_checker::{Event, Shape};
 use holdfast_client::Mode;
-use holdfast_known::known_race;
 use holdfast_sim::load::Load;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
@@ -165,14 +164,12 @@ fn nor_does_one_that_is_near_the_threshold() {
     assert!(lossy == 0, "{lossy} needless elections in three minutes");
 }
 
-/// Quiet links have lost nothing yet, so the loss does not look common.
+/// Most quiet links have lost nothing yet.
 #[test]
 fn nor_does_its_onset() {
     let elections = |seed| elections_within(2, stage_with_seed(Setup::new(5, 2, 3), seed), true, |_| 5);
     let moved = (2..42).filter(|&seed| elections(seed) > 0).count();
-    known_race("slight-loss-moves-homes", "needless elections", || {
-        assert!(moved == 0, "needless elections in {moved} of 40 onsets");
-    });
+    assert!(moved == 0, "needless elections in {moved} of 40 onsets");
 }
 
 #[test]

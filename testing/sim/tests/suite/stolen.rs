@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use holdfast_known::known_issue;
+use holdfast_known::known_race;
 use holdfast_sim::world::{Costs, Theft};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::{NodeId, Peer};
@@ -146,10 +146,22 @@ const CROWDED: Shape = Shape {
 #[test]
 fn bad_spells_on_crowded_machines_convict_nobody() {
     let figures = Fleet::new(CROWDED).run(20, Some(Theft { percent: 78, stop: 25 * MILLI }), |_| true);
-    known_issue("bad-spells-move-homes", "the spells did harm", || {
+    known_race("bad-spells-move-homes", "the spells did harm", || {
         let is_calm = !figures.has_limped && figures.elections == 0;
         assert!(is_calm && figures.slowest <= 2 * SECOND, "the spells did harm: {figures:?}");
     });
+}
+
+/// Each host takes nearly half for a while. No other machine has the time to lead more.
+#[test]
+fn theft_that_wanders_among_crowded_machines_moves_no_home() {
+    let mut fleet = Fleet::new(Shape { machines: 9, homes: 27, ..CROWDED });
+    fleet.run(2, None, |_| true);
+    for machine in [4, 7] {
+        fleet.world.steal(Peer::Node(machine), Theft { percent: 55, stop: 20 * MILLI });
+    }
+    let figures = fleet.run(15, None, |_| true);
+    assert!(!figures.has_limped && figures.elections == 0, "{figures:?}");
 }
 
 /// Their followers wait longer for them than for others.
