@@ -37,6 +37,13 @@ pub struct Status {
     pub used_bytes: u64,
     /// In blocks that have been allocated, written or not. No survey shows this, so `holdfast status` fills it in if it can.
     pub allocated_bytes: Option<u64>,
+    /// The rest of the space. It is filled in likewise.
+    pub unallocated_bytes: Option<u64>,
+    /// How much more can be written, evenly over the homes, before some node's memory or disk is full. It counts on cold pages
+    /// wherever a node has not found its disk too slow. None if no node answers.
+    pub room_bytes: Option<u64>,
+    /// How much of all the replicas' data is on disk alone.
+    pub cold_bytes: u64,
     /// Blocks of this size fit in no gap. None while there is a gap of about a hundredth of the space. It is filled in likewise.
     pub refused_block_bytes: Option<u64>,
     /// The homes that refuse writes, or at least new pages, since some replica's memory or disk is full.
@@ -118,6 +125,20 @@ pub struct Node {
     pub cold_bytes: u64,
     /// What the search for damage on its disk has found since it started.
     pub scrub: Option<Scrub>,
+}
+
+/// A node gets a share of all new data for each home of which it has a replica.
+fn room_bytes(survey: &Survey) -> Option<u64> {
+    let homes = &survey.view.homes;
+    let rooms = survey.statuses().filter_map(|status| {
+        let hosted = homes.iter().filter(|home| home.hosts().any(|node| node == status.node)).count();
+        status
+            .fullness
+            .free_pages
+            .saturating_mul((PAGE_BYTES * homes.len()) as u64)
+            .checked_div(hosted as u64)
+    });
+    rooms.min()
 }
 
 fn by_number<S: Serializer>(level: &Option<Level>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -311,7 +332,7 @@ impl Status {
             machines_may_fail: groups().map(|group| group.machines_may_fail).min().unwrap_or(0),
             nodes_may_fail: groups().map(|group| group.nodes_may_fail).min().unwrap_or(0),
             machines: tally(infos.map(NodeInfo::machine)).len(),
-            space_bytes: layout.space_bytes,
+            space_bytes: survey.view.size.bytes(layout),
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
             salvage: survey.statuses().any(|status| status.is_salvage),
@@ -330,6 +351,9 @@ impl Status {
             missing: waits.missing.into_iter().collect(),
             delaying: waits.delaying.into_iter().filter(is_resolved).collect(),
             allocated_bytes: None,
+            unallocated_bytes: None,
+            room_bytes: room_bytes(survey),
+            cold_bytes: survey.statuses().map(|it| it.cold_pages * PAGE_BYTES as u64).sum(),
             refused_block_bytes: None,
             full_homes: (homes.iter())
                 .filter(|home| {

@@ -101,7 +101,7 @@ impl Status {
             Some("no program can attach. Give the nodes below more memory.".into())
         } else {
             let percent = self.allocated_bytes? * 100 / self.space_bytes;
-            let advice = "Free some blocks, or make a cluster with a larger --space.";
+            let advice = "Free some blocks, or run `holdfast grow`.";
             let effect = match percent >= FULL_PERCENT {
                 true => "so allocations may be refused".into(),
                 false => format!(
@@ -286,9 +286,16 @@ impl Status {
         let allocated =
             self.allocated_bytes.map_or(String::new(), |it| format!(", {} allocated", ByteSize(it)));
         writeln!(f, "  space    {used} of {space} used ({percent:.0}%){allocated}")?;
+        let in_space = self.unallocated_bytes.map(|it| format!("{} to allocate", ByteSize(it)));
+        let in_nodes = self.room_bytes.map(|it| format!("room in the nodes for {}", ByteSize(it)));
+        if let Some(left) =
+            in_space.into_iter().chain(in_nodes).reduce(|all, part| format!("{all}, and {part}"))
+        {
+            writeln!(f, "  left     {left}")?;
+        }
         let cold = Vec::from_iter(self.nodes.iter().map(|node| node.cold_bytes).filter(|&bytes| bytes > 0));
         if !cold.is_empty() {
-            let (bytes, nodes) = (ByteSize(cold.iter().sum()), plural(cold.len(), "node"));
+            let (bytes, nodes) = (ByteSize(self.cold_bytes), plural(cold.len(), "node"));
             writeln!(
                 f,
                 "  cold     {bytes} of the replicas' data is on disk alone, on {} {nodes}",

@@ -43,7 +43,7 @@ pub struct Args {
     /// How many homes to spread the pages over [default: at least two a machine, of up to 5GiB each]
     #[arg(long)]
     homes: Option<u32>,
-    /// The size of the space, up to 16TiB. Pages that are never written cost nothing
+    /// The size of the space, up to 16TiB. Pages that are never written cost nothing, and `holdfast grow` raises it
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
     space: u64,
     /// Copies of each home. 3 survive one failure, 5 survive two
@@ -118,9 +118,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let out = out.display();
     let nodes = file.layout.nodes.len();
     let space = ByteSize(space);
+    let needs = sizing::needs(&file.layout);
     let advice = sizing::advice(&file.layout).unwrap_or_default();
     crate::print(&format!(
-        "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n\
+        "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n{needs}\
          It holds the cluster's secret, which allows everything. Give each machine and program a file of its own:\n  \
          holdfast grant node --cluster {out} --machine HOST --out HOST.toml\n  \
          holdfast grant program --cluster {out} --out program.toml\n\

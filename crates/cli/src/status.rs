@@ -54,9 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Fills in how much of the space is allocated, and which blocks no longer fit.
 pub fn look_at_heap(surveyor: &mut Surveyor, layout: &Layout, status: &mut Status) {
-    status.allocated_bytes = holdfast::allocated_bytes(layout, |extents| surveyor.peek(extents, status));
+    status.allocated_bytes =
+        holdfast::allocated_bytes(layout, status.space_bytes, |extents| surveyor.peek(extents, status));
+    status.unallocated_bytes = status.allocated_bytes.map(|bytes| status.space_bytes - bytes);
     let deadline = Instant::now() + LONGEST_SEARCH;
-    status.refused_block_bytes = holdfast::least_refused_bytes(layout, |extents| {
+    status.refused_block_bytes = holdfast::least_refused_bytes(layout, status.space_bytes, |extents| {
         if Instant::now() < deadline && status.allocated_bytes.is_some() {
             surveyor.peek(extents, status)
         } else {

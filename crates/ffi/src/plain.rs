@@ -6,9 +6,6 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_int;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, PoisonError};
 
 use crate::reserve;
 
@@ -126,34 +123,20 @@ unsafe impl GlobalAlloc for Heap {
 
 // These are for the runtime, and are not in the header.
 
-static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
-
 /// Maps the space's addresses with no access, but for those that were reserved for an earlier space or by another plugin's runtime.
 /// A failure sets `errno`.
 #[unsafe(no_mangle)]
 pub extern "C" fn holdfast_reserve_addresses(len: usize) -> c_int {
-    static RESERVING: Mutex<()> = Mutex::new(());
-    let _alone = RESERVING.lock().unwrap_or_else(PoisonError::into_inner);
-    let reserved = RESERVED_BYTES.load(Relaxed);
-    if len > reserved {
-        let start = std::ptr::without_provenance_mut(holdfast::SPACE_BASE as usize + reserved);
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
-        // SAFETY: this replaces no mapping.
-        if unsafe { libc::mmap(start, len - reserved, libc::PROT_NONE, flags, -1, 0) } != start {
-            return -1;
-        }
-        RESERVED_BYTES.store(len, Relaxed);
-    }
-    0
+    let Err(error) = holdfast::reserve_addresses(len as u64) else { return 0 };
+    // SAFETY: that is this thread's own.
+    unsafe { *libc::__errno_location() = error.raw_os_error().unwrap_or(libc::EEXIST) };
+    -1
 }
 
 /// How many addresses count as the space's: the reserved ones, or without plain pointers those of the largest space.
 #[unsafe(no_mangle)]
 pub extern "C" fn holdfast_space_addresses() -> u64 {
-    match RESERVED_BYTES.load(Relaxed) {
-        0 => holdfast::MAX_SPACE_BYTES,
-        reserved => reserved as u64,
-    }
+    holdfast::reserved_addresses().unwrap_or(holdfast::MAX_SPACE_BYTES)
 }
 
 /// Called before a block's body runs.

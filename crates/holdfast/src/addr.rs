@@ -24,7 +24,7 @@ impl Addr {
     }
 
     pub(crate) const fn at_offset(offset: u64) -> Addr {
-        Addr(SPACE_BASE + offset)
+        Addr(SPACE_BASE + holdfast_wire::space::distance_of(offset))
     }
 }
 

@@ -7,6 +7,7 @@
 #![deny(missing_docs)]
 
 mod addr;
+mod addresses;
 pub mod backup;
 mod bell;
 mod bodies;
@@ -35,6 +36,8 @@ mod weak;
 pub use bytemuck;
 
 pub use addr::{Addr, MAX_SPACE_BYTES, PAGE_BYTES, SPACE_BASE};
+#[doc(hidden)]
+pub use addresses::{reserve_addresses, reserved_addresses};
 #[doc(hidden)]
 pub use bodies::{as_body, is_in_body, run_as_body};
 #[doc(hidden)]

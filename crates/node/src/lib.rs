@@ -35,6 +35,7 @@ use holdfast_transport::{ClusterFileError, EndpointError, Refusal};
 use holdfast_wire::NodeId;
 use holdfast_wire::levels::Mismatch;
 
+pub use memory::machine_bytes_for;
 pub use metrics::{Counters, Metrics};
 pub use rehearsal::{READY, rehearse};
 pub use salvage::SalvageError;

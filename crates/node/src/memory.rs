@@ -11,6 +11,14 @@ pub(crate) const PROCESS_BYTES: u64 = 128 << 20;
 /// The stacks of the disk's four threads, two helpers and the metrics' server, and a little to start them with.
 const THREADS_BYTES: usize = 7 * (2 << 20) + (1 << 20);
 
+/// The memory that a machine needs, so that each of its `nodes` takes so many pages under its default limit.
+pub fn machine_bytes_for(nodes: u64, pages: u64, may_be_cold: bool) -> u64 {
+    holdfast_transport::machine_bytes_for(
+        holdfast_server::node::Config::limit_for(pages, may_be_cold) + PROCESS_BYTES,
+        nodes,
+    )
+}
+
 /// A thread that finds no memory fails as it does for a limit on processes, or aborts once it runs. So this is asked first.
 pub(crate) fn has_room_for_threads() -> bool {
     let access = ProtFlags::READ | ProtFlags::WRITE;

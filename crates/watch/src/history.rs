@@ -63,6 +63,7 @@ impl History {
     pub fn add(&mut self, mut status: Status, survey: &Survey, began: Instant) {
         if status.allocated_bytes.is_none() {
             status.allocated_bytes = self.status.allocated_bytes;
+            status.unallocated_bytes = self.status.unallocated_bytes;
             status.refused_block_bytes = self.status.refused_block_bytes;
         }
         let unix_ms = unix_ms();

@@ -35,6 +35,13 @@ pub fn of_cluster(history: &History) -> Response {
     all.gauge("compute_nodes", "Attached processes", status.computes.len() as u64);
     all.gauge("space_bytes", "The size of the space", status.space_bytes);
     all.gauge("space_used_bytes", "Pages that have been written", status.used_bytes);
+    if let Some(bytes) = status.unallocated_bytes {
+        all.gauge("space_unallocated_bytes", "What is left to allocate", bytes);
+    }
+    if let Some(bytes) = status.room_bytes {
+        all.gauge("room_bytes", "What more can be written before some node is full", bytes);
+    }
+    all.gauge("cold_bytes", "The replicas' data that is on disk alone", status.cold_bytes);
     let up = status.nodes.iter().map(|node| (node.id.to_string(), u64::from(node.state == NodeState::Up)));
     all.labelled("node_up", "1 if the node answers", MetricType::Gauge, "node", up);
     let states = [

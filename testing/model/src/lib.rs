@@ -18,6 +18,7 @@
 //! | [`orders`] | an order to force a home on that failed costs nothing, whatever a forced root forgets | `recovery` |
 //! | [`timelines`] | no try mixes two pasts when every node goes back to a snapshot | |
 //! | [`backups`] | a point of a folder has exactly the commits up to its stamp | `commit`, `stamps` |
+//! | [`growth`] | no program meets an address of a grown space that it does not know | `fences` |
 //! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
@@ -33,6 +34,7 @@ pub mod census;
 pub mod cluster;
 pub mod commit;
 pub mod fences;
+pub mod growth;
 pub mod levels;
 pub mod lines;
 pub mod moves;

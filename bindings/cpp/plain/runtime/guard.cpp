@@ -77,6 +77,12 @@ Bytes constants_around(const void *at, std::size_t len) {
 std::atomic<std::uint64_t> reserved_bytes{holdfast::detail::largest_space_bytes};
 std::once_flag space_is_guarded;
 
+bool has_grown_over(std::uint64_t offset) {
+  const std::uint64_t bytes = holdfast::detail::holdfast_space_addresses();
+  if (offset < bytes) reserved_bytes.store(bytes, std::memory_order_relaxed);
+  return offset < bytes;
+}
+
 void guard_space(std::uint64_t len) {
   if (holdfast_reserve_addresses(len) != 0) {
     const char *const advice = errno == EEXIST ? "something else is mapped there, so use a smaller space" : "lift `ulimit -v`";

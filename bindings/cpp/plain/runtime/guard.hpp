@@ -13,10 +13,13 @@ namespace holdfast::plain {
 extern std::atomic<std::uint64_t> reserved_bytes;
 
 inline hf_addr address(const void *pointer) { return reinterpret_cast<hf_addr>(pointer); }
+// Asks the library, which reserves more when the space grows.
+bool has_grown_over(std::uint64_t offset);
 // The first test spares most local accesses a load.
 inline bool is_shared(const void *pointer) {
   const std::uint64_t offset = address(pointer) - HF_SPACE_BASE;
-  return offset < holdfast::detail::largest_space_bytes && offset < reserved_bytes.load(std::memory_order_relaxed);
+  return offset < holdfast::detail::largest_space_bytes &&
+         (offset < reserved_bytes.load(std::memory_order_relaxed) || has_grown_over(offset));
 }
 
 struct Bytes {

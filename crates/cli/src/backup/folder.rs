@@ -133,13 +133,14 @@ pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
     }
     let file = load_target(&args.cluster)?;
     let mut operator = Operator::new(&file)?;
-    await_readiness(&mut operator, checksum)?;
+    let space_bytes = await_readiness(&mut operator, checksum)?.size.bytes(&file.layout);
     let mut workers = Workers::reach(&file)?;
     // The system's temporary folder may be small, or in memory.
     if tempfile::tempfile_in(&args.from).is_ok() {
         _ = tempfile::env::override_temp_dir(&args.from);
     }
-    let restore = point.fit(&file.layout, &mut workers, &meter("checked")).with_context(cannot_restore)?;
+    let restore =
+        point.fit(&file.layout, space_bytes, &mut workers, &meter("checked")).with_context(cannot_restore)?;
     let granted = file.grant(&[Role::Program])?;
     let grant = granted.to_text()?.into_bytes();
     let turn = take_turn(&mut operator, &args.cluster.path, checksum, file.layout.timing.fence() * 3)?;

@@ -222,8 +222,13 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         "nothing was changed. {from} is {SALVAGED}. To restore it and bear that loss, add --accept-loss"
     );
     let file = load_target(&args.cluster)?;
-    let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
+    let mut space_bytes = file.layout.space_bytes;
+    if backup.space_bytes() > space_bytes {
+        // It may have grown.
+        space_bytes = operator.look().map_or(space_bytes, |(_, status)| status.space_bytes);
+    }
+    let restore = backup.fit(&file.layout, space_bytes).with_context(cannot_restore)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
     restore.check_level(&turn).with_context(cannot_restore)?;

@@ -23,6 +23,23 @@ fn writes_what_it_was_told_and_keeps_it_private() {
     assert_eq!((&layout.nodes[1].address[..], &layout.nodes[1].domain[..]), ("b:7000", "y"));
 }
 
+/// Each has 96 GiB of data, and an eighth more of entries. Its gateway gets as much memory as its seven other nodes.
+#[test]
+fn says_what_each_machine_needs_for_a_full_space() {
+    let folder = tempfile::tempdir().unwrap();
+    let machines = Vec::from_iter((0..64).map(|nth| format!("m{nth}"))).join(",");
+    let said =
+        succeeds(folder.path(), &format!("init --machines {machines} --space 2TiB --out cluster.toml"));
+    let figures = |what: &str| {
+        let line = said.lines().find(|line| line.trim_start().starts_with(what)).unwrap();
+        Vec::from_iter(line.split(' ').filter_map(|word| word.parse::<f64>().ok()))
+    };
+    for (what, factors) in [("memory", [1.3 * 8.0 / 7.0, 0.25 * 8.0 / 7.0]), ("disk", [6.0, 2.0])] {
+        let least = factors.map(|factor| factor * 96.0 * 1.125);
+        assert!((0..2).all(|nth| (least[nth]..least[nth] * 1.25).contains(&figures(what)[nth])), "{said}");
+    }
+}
+
 #[test]
 fn warns_of_too_few_machines() {
     let folder = tempfile::tempdir().unwrap();

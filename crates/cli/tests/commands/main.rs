@@ -12,6 +12,7 @@ mod force;
 mod former_directories;
 mod founding;
 mod give_up;
+mod grow;
 mod halts;
 mod identity;
 mod init;

@@ -20,7 +20,7 @@ use crate::attached_history::AttachedHistory;
 use crate::cache::Freshness;
 use crate::last_resort::LastResort;
 use crate::port::{self, Failure, Port, Task, TryNo};
-use crate::{Cache, SlowLog, Totals};
+use crate::{Cache, SlowLog, SpaceSize, Totals};
 
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
@@ -68,6 +68,8 @@ pub struct Shared {
     pub contention: CachePadded<crate::Ledger>,
     pub(super) timers: Timers,
     pub(super) slow_log: Option<SlowLog>,
+    /// As far as the process has followed its growth.
+    pub size: Arc<SpaceSize>,
     /// For the program. The `tally` is for the operator.
     pub totals: Totals,
 }
@@ -126,7 +128,13 @@ impl SlotMap {
 }
 
 impl Shared {
-    pub(super) fn new(view: &View, cache: Arc<Cache>, timers: Timers, slow_log: Option<SlowLog>) -> Shared {
+    pub(super) fn new(
+        view: &View,
+        cache: Arc<Cache>,
+        timers: Timers,
+        slow_log: Option<SlowLog>,
+        size: Arc<SpaceSize>,
+    ) -> Shared {
         Shared {
             timeline: AtomicU32::new(cache.timeline.0),
             history: cache.history.clone(),
@@ -155,6 +163,7 @@ impl Shared {
             contention: CachePadded::default(),
             timers,
             slow_log,
+            size,
             totals: Totals::default(),
         }
     }

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Write};
 use std::time::Duration;
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::space::{Border, SPACE_BASE};
+use holdfast_wire::space::{Border, SPACE_BASE, distance_of};
 use holdfast_wire::time::Now;
 use holdfast_wire::troubles::SectionName;
 
@@ -61,7 +61,7 @@ pub(crate) struct Place(pub u64, pub Border);
 impl Display for Place {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         match self.0 {
-            offset if !self.1.is_of_books(offset) => write!(to, "{:#x}", SPACE_BASE + offset),
+            offset if !self.1.is_of_books(offset) => write!(to, "{:#x}", SPACE_BASE + distance_of(offset)),
             offset => write!(to, "offset {offset:#x} (the heap's metadata, or the roots)"),
         }
     }

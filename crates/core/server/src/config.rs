@@ -83,6 +83,16 @@ pub struct Config {
 }
 
 impl Config {
+    /// The memory limit under which a node with the usual budget takes so many pages that lie close together.
+    pub fn limit_for(pages: u64, may_be_cold: bool) -> u64 {
+        let page_bytes = if may_be_cold {
+            crate::node::LEAST_PAGE_BYTES
+        } else {
+            holdfast_replication::host::PAGE_MEMORY_BYTES
+        };
+        USUAL_BUDGET_BYTES as u64 + pages * page_bytes
+    }
+
     /// The default settings, for a node that has no note yet.
     pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {
         // A copy shares its sender's network with that node's commits, and must leave them most of it.

@@ -114,6 +114,7 @@ fn rank_at_root(request: &RootRequest) -> Rank {
         },
         AskStamp { .. } | Beat(_) | Leave(_) | Prove { .. } | SkipEpochs { .. } => Rank::ReadOnly,
         Contention(_) => Rank::Program,
+        Follows { .. } => Rank::ReadOnly,
         // They move leaders.
         Findings(_) => Rank::Program,
         MoveSlot { .. } | Order(_) => Rank::Operator,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::Layout;
-use crate::space::{Border, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
+use crate::space::{Border, MAX_SPACE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
 use crate::view::SLOTS_PER_HOME;
 
 /// The unit of allocation.
@@ -21,6 +21,9 @@ pub const ROOT_SHELF_BYTES: u64 = 8 * TIB;
 const TIB: u64 = 1 << 40;
 const PAGE: u64 = PAGE_BYTES as u64;
 const TREE_LEVEL_BYTES: u64 = TIB / 2;
+/// With the low border: the entries of the data past the seam.
+const LATER_ENTRIES: u64 = 6 * TIB;
+const MOST_TREES: u64 = 256;
 /// So many bytes of data have one byte of entries.
 const DATA_PER_ENTRY_BYTE: u64 = GRANULE / ENTRY_BYTES;
 
@@ -58,7 +61,7 @@ impl Shelves {
     #[inline]
     pub fn trees(&self) -> Range<u64> {
         match self.border {
-            Border::Low => 4 * TIB..8 * TIB,
+            Border::Low => 4 * TIB..LATER_ENTRIES,
             Border::High => 19 * TIB..OFFSET_LIMIT - ROOT_SHELF_BYTES,
         }
     }
@@ -66,7 +69,28 @@ impl Shelves {
     /// Where the roots' shelf begins.
     #[inline]
     pub fn roots(&self) -> u64 {
-        self.trees().end
+        self.border.books().end.min(OFFSET_LIMIT) - ROOT_SHELF_BYTES
+    }
+
+    /// The largest space that these books can describe. A search for room visits each tree of a stripe, so those must be few.
+    pub fn most_bytes(&self) -> u64 {
+        (MOST_TREES * self.tree_bytes()).min(MAX_SPACE_BYTES)
+    }
+
+    /// What one tree of each stripe describes. A space that has grown beyond that has several side by side.
+    #[inline]
+    pub fn tree_bytes(&self) -> u64 {
+        FAN_OUT.pow(self.levels) * self.stripes * RUN_BYTES
+    }
+
+    /// The shelf that has the entries of the data on one side of the seam, and the offset of the data that they begin with.
+    #[inline]
+    fn entry_shelf(&self, is_past_seam: bool) -> (u64, u64) {
+        if !is_past_seam {
+            return (self.border.offset(), 0);
+        }
+        let gapless = self.slots * RUN_BYTES * DATA_PER_ENTRY_BYTE;
+        (LATER_ENTRIES, MAX_SPACE_BYTES / gapless * gapless)
     }
 
     /// Byte `at` of what `slot` keeps on a shelf. What is stored there must not cross a run.
@@ -79,9 +103,10 @@ impl Shelves {
     /// The entries of some whole granules of one run.
     #[inline]
     pub fn entries(&self, data: &Range<u64>) -> Range<u64> {
-        let run = data.start / RUN_BYTES;
+        let (shelf, first) = self.entry_shelf(self.border == Border::Low && data.start >= MAX_SPACE_BYTES);
+        let run = (data.start - first) / RUN_BYTES;
         let in_slot = run / self.slots * RUN_BYTES + data.start % RUN_BYTES;
-        let start = self.shelved(self.border.offset(), run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
+        let start = self.shelved(shelf, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
         start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
     }
 
@@ -89,11 +114,14 @@ impl Shelves {
     #[inline]
     pub fn described_by(&self, entry: u64) -> Option<PageNo> {
         let round = self.slots * RUN_BYTES;
-        let on_shelf = entry.checked_sub(self.border.offset().next_multiple_of(round))?;
+        let is_past_seam = self.border == Border::Low && entry >= LATER_ENTRIES;
+        let (shelf, first) = self.entry_shelf(is_past_seam);
+        let on_shelf = entry.checked_sub(shelf.next_multiple_of(round))?;
         let in_slot = (on_shelf / round * RUN_BYTES + on_shelf % RUN_BYTES) * DATA_PER_ENTRY_BYTE;
         let offset =
             in_slot / RUN_BYTES * round + on_shelf % round / RUN_BYTES * RUN_BYTES + in_slot % RUN_BYTES;
-        (offset < self.border.offset()).then_some(offset / PAGE)
+        let data = if is_past_seam { MAX_SPACE_BYTES..OFFSET_LIMIT } else { 0..self.border.offset() };
+        data.contains(&(first + offset)).then_some((first + offset) / PAGE)
     }
 
     /// Where the counts of a node's children begin. Their marks follow. The stripe's first slot has them.
@@ -125,8 +153,9 @@ mod tests {
     fn an_entry_leads_back_to_its_page_and_lies_in_its_slot() {
         for (space_bytes, homes) in [(1 << 20, 1), (2 << 40, 7), (16 << 40, 448)] {
             let shelves = Shelves::new(space_bytes, homes);
-            let pages = space_bytes / PAGE;
+            let pages = shelves.most_bytes() / PAGE;
             for page in (0..pages).step_by(pages as usize / 199).chain([pages - 1]) {
+                let page = shelves.border.offset_at(page * PAGE) / PAGE;
                 let entries = shelves.entries(&(page * PAGE..(page + 1) * PAGE));
                 assert_eq!(
                     [entries.start, entries.end - 1].map(|it| shelves.described_by(it)),

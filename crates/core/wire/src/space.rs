@@ -1,7 +1,7 @@
 //! The geometry of the space: lines, pages, runs and slots.
 //!
-//! The protocol deals in offsets from 0. Programs' data lies below the [`Border`]; the library keeps
-//! the heap's books and the named roots above it, where no program's address reaches.
+//! The protocol deals in offsets from 0. The library keeps the heap's books and the named roots
+//! from the [`Border`] on, where no program's address reaches.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,10 @@ pub const SPACE_BASE: u64 = 0x2000_0000_0000;
 /// Homes serve every offset below this.
 pub const OFFSET_LIMIT: u64 = 30 << 40;
 
-/// Where the programs' offsets end, and those of the heap's books begin. Stored data depends on it.
+/// Where the offsets of the heap's books begin. Stored data depends on it.
+///
+/// A byte's *distance* from the space's first is its offset too, with one exception. A space that was founded below the low border
+/// and has grown past it goes on behind its books, at [`MAX_SPACE_BYTES`]. No block lies across that *seam*.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(u64)]
 pub enum Border {
@@ -45,23 +48,59 @@ impl Border {
         self as u64
     }
 
-    /// Whether this byte is the library's own.
+    /// The offsets that are the library's own.
+    #[inline]
+    pub const fn books(self) -> std::ops::Range<u64> {
+        match self {
+            Border::Low => Border::Low.offset()..MAX_SPACE_BYTES,
+            Border::High => MAX_SPACE_BYTES..u64::MAX,
+        }
+    }
+
+    /// Whether this byte is.
     #[inline]
     pub fn is_of_books(self, offset: u64) -> bool {
-        offset >= self.offset()
+        self.books().contains(&offset)
     }
+
+    /// The offset of the byte at this distance. One outside every space gives an offset outside every space.
+    #[inline]
+    pub fn offset_at(self, distance: u64) -> u64 {
+        if self == Border::Low && distance >= self.offset() {
+            distance.saturating_add(SEAM_BYTES)
+        } else {
+            distance
+        }
+    }
+
+    /// Whether the bytes at these distances lie on both sides of the seam.
+    #[inline]
+    pub fn cuts(self, distances: &std::ops::Range<u64>) -> bool {
+        self == Border::Low && distances.start < self.offset() && distances.end > self.offset()
+    }
+
+    /// The offset that a word points to, if it could be an address in the space.
+    #[inline]
+    pub fn pointee(self, word: u64) -> Option<u64> {
+        word.checked_sub(SPACE_BASE)
+            .filter(|&distance| distance < MAX_SPACE_BYTES)
+            .map(|it| self.offset_at(it))
+    }
+}
+
+const SEAM_BYTES: u64 = MAX_SPACE_BYTES - Border::Low.offset();
+const _: () = assert!(MAX_SPACE_BYTES + SEAM_BYTES == OFFSET_LIMIT);
+
+/// Undoes [`Border::offset_at`], for a byte of the programs' data.
+#[inline]
+pub const fn distance_of(offset: u64) -> u64 {
+    if offset >= MAX_SPACE_BYTES { offset - SEAM_BYTES } else { offset }
 }
 
 /// A page's offset divided by [`PAGE_BYTES`].
 pub type PageNo = u64;
 /// A set of one page's 64 lines: bit `i` is line `i`.
 pub type LineMask = u64;
-
-/// The offset that a word points to, if it could be an address in the space.
-#[inline]
-pub fn pointee(word: u64) -> Option<u64> {
-    word.checked_sub(SPACE_BASE).filter(|&offset| offset < MAX_SPACE_BYTES)
-}
 
 /// Runs are dealt to the slots in turn. Only the view says which home has the slot.
 #[inline]

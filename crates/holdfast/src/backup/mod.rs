@@ -15,6 +15,7 @@ mod trickle;
 mod writers;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::mpsc::sync_channel;
@@ -30,10 +31,11 @@ pub use self::file::may_replace;
 pub use self::restore::{Backup, Restore, Turn};
 use self::spool::Spool;
 pub use self::trickle::Trickle;
-use crate::heap::books::Books;
+use crate::heap::books::{Books, Era};
 use crate::heap::survey::Walk;
 use crate::heap::{Merger, Paper, Transcript};
 use crate::{Error, Options, Space, block_on};
+use holdfast_wire::space::{Lines, PageNo, distance_of};
 
 /// The most that is asked for at once, over all homes. It grows with the nodes, so that none is kept from its sections for longer.
 const ROUND_BYTES: RangeInclusive<usize> = 16 << 20..=64 << 20;
@@ -85,6 +87,11 @@ pub enum BackupError {
         "its data reaches up to byte {0}, and addresses never change. Make the cluster with a --space of at least that"
     )]
     TooLarge(u64),
+    /// The target has a [seam](holdfast_wire::space::Border) where the backup has a block.
+    #[error(
+        "one of its blocks lies across 2 TiB, which needs a cluster that was founded with a larger --space than that"
+    )]
+    AcrossSeam,
     /// The backup comes from a pipe or the like. A restore reads it once to check it, and again to write it.
     #[error("it cannot be read twice, as a restore must. Put it into a plain file first")]
     NotSeekable,
@@ -140,7 +147,7 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }
-    let mut transcript = Transcript { books: Books::of(&space.0.layout), paper: Spool::new()? };
+    let mut transcript = Transcript { books: Books::of(&space.0.layout).largest(), paper: Spool::new()? };
     let border = transcript.books.border;
     thread::scope(|scope| {
         let (fetched, unwritten) = sync_channel::<(u32, Vec<Changes>)>(MAX_ROUNDS_UNWRITTEN);
@@ -152,7 +159,10 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
                 transcript.paper.check()?;
                 let data =
                     changes.iter().flat_map(Changes::pages).filter(|it| !border.is_of_books(it.0.offset()));
-                writer.pages(pass, data)
+                writer.pages(
+                    pass,
+                    data.map(|(lines, bytes)| (Lines { page: page_by_distance(lines.page), ..lines }, bytes)),
+                )
             })
         });
         let copied = copy(space, progress, move |pass, changes| fetched.send((pass, changes)).is_ok());
@@ -165,6 +175,18 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
     write_books(writer, transcript)
 }
 
+/// A file goes by distances, which mean the same in any cluster.
+fn page_by_distance(page: PageNo) -> PageNo {
+    distance_of(page * PAGE_BYTES as u64) / PAGE_BYTES as u64
+}
+
+fn by_distance(mut blocks: Vec<(Range<u64>, Era)>) -> Vec<(Range<u64>, Era)> {
+    for (block, _) in &mut blocks {
+        *block = distance_of(block.start)..distance_of(block.start) + (block.end - block.start);
+    }
+    blocks
+}
+
 /// Ends the file with the blocks and the roots.
 fn write_books(
     mut writer: Writer<impl Write>,
@@ -173,9 +195,9 @@ fn write_books(
     let mut merger = Merger::default();
     let mut walk = Walk::new(transcript.books);
     while let Some(blocks) = block_on(walk.next(&mut transcript))? {
-        writer.blocks(&transcript.with_eras(&merger.pass(blocks)))?;
+        writer.blocks(&by_distance(transcript.with_eras(&merger.pass(blocks))))?;
     }
-    writer.blocks(&transcript.with_eras(&merger.rest()))?;
+    writer.blocks(&by_distance(transcript.with_eras(&merger.rest())))?;
     let roots = transcript.roots()?;
     transcript.paper.check()?;
     Ok(writer.end(&roots)?)

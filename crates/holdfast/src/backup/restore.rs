@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo, RUN_BYTES};
+use holdfast_wire::space::{Border, Lines, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, Layout};
 use rustc_hash::FxHashMap;
@@ -35,6 +35,8 @@ pub struct Backup {
     summary: Summary,
     /// The end of the last page, or of the last block's run.
     data_end: u64,
+    /// Some block lies across the low border.
+    crosses_seam: bool,
     /// The pages that some pass has as all zero, each with the last such pass. Up to that one they are not written: zeroes would take
     /// room, and so would what the program had freed before the backup ended.
     zeroed_in: FxHashMap<PageNo, u32>,
@@ -56,11 +58,13 @@ impl Backup {
         let file_bytes = file.metadata()?.len();
         let mut done = 0;
         let mut data_end = 0;
+        let mut crosses_seam = false;
         let mut zeroed_in = FxHashMap::default();
         let (roots, summary) = file::read(BufReader::new(&file), |part| {
             let pages = match part {
                 Part::Pages(pages) => pages,
                 Part::Blocks(blocks) => {
+                    crosses_seam |= blocks.iter().any(|(block, _)| Border::Low.cuts(block));
                     data_end = data_end
                         .max(blocks.last().map_or(0, |(block, _)| block.end.next_multiple_of(RUN_BYTES)));
                     return Ok(());
@@ -76,7 +80,7 @@ impl Backup {
             progress(done, file_bytes);
             Ok(())
         })?;
-        Ok(Backup { file, roots, summary, data_end, zeroed_in })
+        Ok(Backup { file, roots, summary, data_end, crosses_seam, zeroed_in })
     }
 
     /// What the check found in the file.
@@ -89,13 +93,18 @@ impl Backup {
         self.data_end
     }
 
-    /// Prepares a restore into a cluster of this layout, or says why it would not fit. It writes nothing.
-    pub fn fit(mut self, layout: &Layout) -> Result<Restore, BackupError> {
-        if self.space_bytes() > layout.space_bytes {
+    /// Prepares a restore into a cluster of this layout and present size, or says why it would not fit. It writes nothing.
+    pub fn fit(mut self, layout: &Layout, space_bytes: u64) -> Result<Restore, BackupError> {
+        if self.crosses_seam && layout.border() == Border::Low && self.space_bytes() <= space_bytes {
+            return Err(BackupError::AcrossSeam);
+        } else if self.space_bytes() > space_bytes {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
         self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
-        Ok(Restore { scribe: Scribe::new(Books::of(layout), &self.roots)?, backup: self })
+        Ok(Restore {
+            scribe: Scribe::new(Books::of(layout).grown_to(space_bytes), &self.roots)?,
+            backup: self,
+        })
     }
 }
 
@@ -167,13 +176,16 @@ impl Restore {
         let all = backup.summary.data_bytes + backup.summary.changed_bytes;
         let is_wanted =
             |pass: u32, lines: Lines| backup.zeroed_in.get(&lines.page).is_none_or(|&last| pass > last);
+        let border = space.0.layout.border();
         let put = |(stage, pages): (Stage, Pages)| {
+            let are_books = pages.pass > backup.summary.later_passes;
+            let offset_of = |at| if are_books { at } else { border.offset_at(at) };
             stage.run_repeatedly(space, |section| {
                 pages.iter().filter(|it| is_wanted(pages.pass, it.0)).try_for_each(|(lines, mut rest)| {
                     lines.extents().try_for_each(|extent| {
                         let bytes =
                             rest.split_off(..usize::from(extent.len)).expect("each line has its bytes");
-                        section.as_async().write_at(extent.offset(), bytes)
+                        section.as_async().write_at(offset_of(extent.offset()), bytes)
                     })
                 })
             })?;
@@ -209,7 +221,8 @@ impl Restore {
                     if block.end > backup.data_end {
                         return Err(CHANGED);
                     }
-                    scribe.enter(block, era)?;
+                    let start = border.offset_at(block.start);
+                    scribe.enter(start..start + (block.end - block.start), era)?;
                     if scribe.page_count() >= open_pages + BOOK_PAGES_AT_ONCE {
                         sections_of(scribe.finished_pages()).into_iter().try_for_each(&mut send)?;
                         open_pages = scribe.page_count();
@@ -249,7 +262,12 @@ mod tests {
             writer.pages(pass, [page].into_iter()).unwrap();
         }
         writer.end(&Roots::new()).unwrap();
-        let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let restore = || {
+            Backup::check(&path, &|_, _| {})
+                .unwrap()
+                .fit(cluster.layout(), cluster.layout().space_bytes)
+                .unwrap()
+        };
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore().write(&turn, &|_, _| {}).unwrap();
 
@@ -272,7 +290,10 @@ mod tests {
         let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
         writer.pages(0, pages).unwrap();
         writer.end(&Roots::new()).unwrap();
-        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let restore = Backup::check(&path, &|_, _| {})
+            .unwrap()
+            .fit(cluster.layout(), cluster.layout().space_bytes)
+            .unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         let (reported, under_way, most) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
         let link = std::sync::Mutex::new(());
@@ -335,7 +356,10 @@ mod tests {
         }
         writer.pages(4, [(Lines { page: 0, mask: 2 }, &[2; 64][..])].into_iter()).unwrap();
         writer.end(&Roots::new()).unwrap();
-        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let restore = Backup::check(&path, &|_, _| {})
+            .unwrap()
+            .fit(cluster.layout(), cluster.layout().space_bytes)
+            .unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore.write(&turn, &|_, _| {}).unwrap();
 
@@ -362,7 +386,7 @@ mod tests {
         let backup = Backup::check(&path, &|_, _| {}).unwrap();
         let is_salvaged = backup.summary().is_salvaged;
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        backup.fit(cluster.layout()).unwrap().write(&turn, &|_, _| {}).unwrap();
+        backup.fit(cluster.layout(), cluster.layout().space_bytes).unwrap().write(&turn, &|_, _| {}).unwrap();
         let blocks = turn.space.run_read_only(|section| section.allocations()).unwrap();
         assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.len)), [10 * run, 16]);
         assert!(is_salvaged);

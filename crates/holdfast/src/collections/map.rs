@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::block::{Block, HEADER_BYTES};
 use super::handle::{Contents, Handle, Kind, STORED_STRING_BYTES, STRING_KEYS, damaged};
 use super::key;
-use crate::{Addr, AsyncSection, Result, SPACE_BASE, chance};
+use crate::{Addr, AsyncSection, Result, chance};
 
 /// The buckets of every table but the first.
 pub(super) const FANOUT: u64 = 8;
@@ -110,7 +110,7 @@ pub async fn get_many(
 }
 
 async fn prefetch_buckets(section: &mut AsyncSection, map: &Handle, keys: &[&[u8]]) -> Result<()> {
-    if section.is_private(map.addr.wrapping_sub(SPACE_BASE)) {
+    if section.is_private(section.books().offset_of(Addr(map.addr))) {
         return Ok(());
     }
     let mut searches = Vec::new();

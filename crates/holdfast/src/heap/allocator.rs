@@ -10,6 +10,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use holdfast_client::SpaceSize;
 use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -50,7 +51,10 @@ const LOW_STOCK_BYTES: u64 = RUN_BYTES / 2;
 
 /// What the tries of one process share: hints, and nothing that the heap depends on.
 pub(crate) struct Heap {
+    /// As the space was founded.
     pub(crate) books: Books,
+    /// None in tests, whose spaces stay so.
+    size: Option<Arc<SpaceSize>>,
     stripes: Vec<Stripe>,
     turn: AtomicU64,
     /// How many districts, beyond that of the lowest gap, large blocks choose among.
@@ -62,25 +66,38 @@ pub(crate) struct Heap {
 }
 
 impl Heap {
-    pub fn new(books: Books) -> Arc<Heap> {
-        Heap::with(books, None)
+    pub fn new(books: Books, size: Option<Arc<SpaceSize>>) -> Arc<Heap> {
+        Heap::with(books, size, None)
     }
 
     /// An executor shares no patches with its process's threads, which would have their lines recalled.
-    pub fn for_executor(books: Books) -> Arc<Heap> {
-        Heap::with(books, Some(Mutex::default()))
+    pub fn for_executor(books: Books, size: Option<Arc<SpaceSize>>) -> Arc<Heap> {
+        Heap::with(books, size, Some(Mutex::default()))
     }
 
-    fn with(books: Books, workshop: Option<Mutex<Workshop>>) -> Arc<Heap> {
+    fn with(books: Books, size: Option<Arc<SpaceSize>>, workshop: Option<Mutex<Workshop>>) -> Arc<Heap> {
         let stripes = (0..books.stripes).map(|_| Stripe::default()).collect();
         Arc::new(Heap {
             books,
+            size,
             stripes,
             turn: AtomicU64::new(chance::rng().random::<u32>().into()),
             crowding: 0.into(),
             past_doubt: 0.into(),
             workshop,
         })
+    }
+
+    /// Of the space in which blocks may lie.
+    #[inline]
+    pub fn whole(&self) -> Books {
+        self.size.as_ref().map_or(self.books, |size| self.books.grown_to(size.bytes()))
+    }
+
+    /// Of that in which new ones may go, which is less for a moment while it grows.
+    #[inline]
+    fn usable(&self) -> Books {
+        self.size.as_ref().map_or(self.books, |size| self.books.grown_to(size.heap_bytes()))
     }
 
     /// What an executor's calls have asked for, to be done by [`Heap::run_errand`].
@@ -91,7 +108,7 @@ impl Heap {
     pub async fn run_errand(&self, errand: Errand, memory: &mut impl Memory) {
         let Errand { stripe, kind, len, .. } = errand;
         let stock = &self.stripes[stripe as usize];
-        let patch = stock.scout(&self.books, stripe, memory, Wanted { kind, len, is_further: true }).await;
+        let patch = stock.scout(&self.usable(), stripe, memory, Wanted { kind, len, is_further: true }).await;
         self.workshop.iter().for_each(|workshop| lock(workshop).finish(errand, patch.is_some()));
         patch.into_iter().for_each(|patch| stock.add_spare(patch));
     }
@@ -109,7 +126,7 @@ impl Heap {
     }
 
     fn stripe_of_turn(&self, turn: u64) -> u64 {
-        let runs = self.books.bytes / RUN_BYTES;
+        let runs = self.usable().bytes / RUN_BYTES;
         let back = turn % (runs / 32).clamp(1, self.books.stripes);
         runs.saturating_sub(1 + back) % self.books.stripes
     }
@@ -134,7 +151,8 @@ impl Heap {
     /// Whether a gap that a peek found was still free when its turn came.
     fn note_gap(&self, was_free: bool) {
         let crowding = self.crowding.load(Ordering::Relaxed);
-        let most = self.books.bytes / SPREAD_PART / self.books.district_bytes();
+        let most =
+            (self.usable().bytes - len_of(&self.usable().hole())) / SPREAD_PART / self.books.district_bytes();
         let crowding = if was_free { crowding - crowding.div_ceil(16) } else { (crowding * 2 + 1).min(most) };
         self.crowding.store(crowding, Ordering::Relaxed);
     }
@@ -215,7 +233,7 @@ impl Allocator {
     }
 
     pub fn books(&self) -> Books {
-        self.heap.books
+        self.heap.usable()
     }
 
     /// Ends the use of a try that did not commit.
@@ -284,8 +302,9 @@ impl Allocator {
     /// Takes a block at a given place. Returns whether the place was fit and free.
     pub async fn alloc_at(&mut self, memory: &mut impl Memory, start: u64, len: u64) -> Result<bool> {
         let books = self.books();
-        let fits =
-            |&len: &u64| start.is_multiple_of(alignment(len)) && len <= books.bytes.saturating_sub(start);
+        let fits = |&len: &u64| {
+            start.is_multiple_of(alignment(len)) && books.holds(&(start..start.saturating_add(len)))
+        };
         let Some(len) = rounded(len).filter(fits) else { return Ok(false) };
         Block::new(books, start..start + len).take(memory).await
     }
@@ -298,7 +317,7 @@ impl Allocator {
         if self.runs_freed_in.len() > SCATTERED_RUNS {
             self.fetch_region(memory, start).await?;
         }
-        let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(None) };
+        let Some(data) = survey::block_from(self.heap.whole(), memory, start).await? else { return Ok(None) };
         let len = len_of(&data);
         if len <= CELL && self.freed.len() < MAX_FREED {
             self.freed.push(data.clone());

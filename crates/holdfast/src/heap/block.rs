@@ -86,7 +86,9 @@ impl Block {
 
     /// Enters the block and zeroes its memory, unless something is in the way.
     pub async fn take(&self, memory: &mut impl Memory) -> Result<bool> {
-        if memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0) {
+        // A hint may outlast a growth that the cluster has gone back on.
+        if !self.books.holds(&self.data) || memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0)
+        {
             return Ok(false);
         }
         let era = memory.era();

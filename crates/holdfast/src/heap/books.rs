@@ -19,6 +19,7 @@ use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use smallvec::SmallVec;
 
 use super::memory::{Bytes, word};
+use crate::{Addr, SPACE_BASE};
 
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
 pub(crate) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
@@ -32,7 +33,7 @@ pub(super) const COVERED_FIRST: u8 = 2;
 /// The shape of a space's books, and its size.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Books {
-    /// A whole number of runs.
+    /// The offset at which the data ends, after a whole number of runs.
     pub(super) bytes: u64,
     shelves: Shelves,
 }
@@ -70,7 +71,31 @@ impl Node {
 
 impl Books {
     pub fn new(shelves: Shelves, space_bytes: u64) -> Books {
-        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, shelves }
+        let last = (space_bytes / RUN_BYTES * RUN_BYTES).checked_sub(1);
+        Books { bytes: last.map_or(0, |last| shelves.border.offset_at(last) + 1), shelves }
+    }
+
+    /// The same books, for a space that has grown to this size.
+    #[inline]
+    pub fn grown_to(&self, space_bytes: u64) -> Books {
+        Books::new(self.shelves, space_bytes)
+    }
+
+    /// As large as the space can become, for those who need not know its size.
+    pub fn largest(&self) -> Books {
+        self.grown_to(self.most_bytes())
+    }
+
+    /// The offsets before the end that are no data: the books' own, in a space that has grown past them.
+    pub(super) fn hole(&self) -> Bytes {
+        let books = self.border.books();
+        books.start.min(self.bytes)..books.end.min(self.bytes)
+    }
+
+    /// The offset for an address. One outside the space gives an offset that is not [covered](Books::covers).
+    #[inline]
+    pub fn offset_of(&self, addr: Addr) -> u64 {
+        self.border.offset_at(addr.0.wrapping_sub(SPACE_BASE))
     }
 
     pub fn of(layout: &Layout) -> Books {
@@ -105,7 +130,12 @@ impl Books {
     }
 
     pub(crate) fn covers(&self, offset: u64) -> bool {
-        offset < self.bytes
+        offset < self.bytes && !self.border.is_of_books(offset)
+    }
+
+    /// Whether a block may have these bytes.
+    pub(super) fn holds(&self, data: &Bytes) -> bool {
+        self.covers(data.start) && data.end <= self.bytes && !self.border.cuts(data)
     }
 
     /// The entry of the granule that holds `offset`.
@@ -139,7 +169,19 @@ impl Books {
         self.trees().contains(&offset) && (FAN_OUT * 8..FAMILY_BYTES).contains(&(offset % PAGE))
     }
 
-    /// The imaginary parent of a stripe's top level.
+    /// The imaginary parents of the top levels of a stripe's trees, ascending. Only a space that has grown has several.
+    pub(super) fn tops(&self, stripe: u64) -> impl DoubleEndedIterator<Item = Node> + use<> {
+        let (tree_bytes, hole, first) = (self.tree_bytes(), self.hole(), self.top(stripe));
+        let before = hole.start.div_ceil(tree_bytes).max(1);
+        let after = if hole.is_empty() {
+            0..0
+        } else {
+            (hole.end / tree_bytes).max(before)..self.bytes.div_ceil(tree_bytes)
+        };
+        (0..before).chain(after).map(move |index| Node { index, ..first })
+    }
+
+    /// The first of those.
     pub(super) fn top(&self, stripe: u64) -> Node {
         Node { level: self.levels, stripe, index: 0 }
     }
@@ -191,8 +233,14 @@ impl Books {
 
     /// The bytes of the space that lie under a node.
     pub(super) fn capacity(&self, node: Node) -> u64 {
-        let rows = self.rows_before(node.stripe, self.bytes / RUN_BYTES);
-        rows.saturating_sub(node.index * node.rows()).min(node.rows()) * RUN_BYTES
+        let before = |offset| {
+            let rows = self.rows_before(node.stripe, offset / RUN_BYTES);
+            rows.saturating_sub(node.index * node.rows()).min(node.rows()) * RUN_BYTES
+        };
+        match self.hole() {
+            hole if hole.is_empty() => before(self.bytes),
+            hole => before(self.bytes) - before(hole.end) + before(hole.start),
+        }
     }
 }
 

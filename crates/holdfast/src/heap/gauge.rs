@@ -13,27 +13,32 @@ use crate::wait::block_on;
 const LARGE_GAP_PART: u64 = 100;
 
 /// Adds up the tops of the heap's trees, for `holdfast status`. `read` returns the bytes of each extent, or None if it cannot.
-pub fn allocated_bytes(layout: &Layout, read: impl FnOnce(&[Extent]) -> Option<Vec<Vec<u8>>>) -> Option<u64> {
-    let books = Books::of(layout);
-    let tops = || (0..books.stripes).map(|stripe| books.top(stripe));
+pub fn allocated_bytes(
+    layout: &Layout,
+    space_bytes: u64,
+    read: impl FnOnce(&[Extent]) -> Option<Vec<Vec<u8>>>,
+) -> Option<u64> {
+    let books = Books::of(layout).grown_to(space_bytes);
+    let tops = || (0..books.stripes).flat_map(|stripe| books.tops(stripe));
     let extent = |top| Extent { page: books.family(top).start / PAGE, start: 0, len: FAMILY_BYTES as u16 };
     let families = read(&Vec::from_iter(tops().map(extent)))?;
     let free_bytes = tops().zip(&families).flat_map(|(top, family)| {
         (0..FAN_OUT).map(move |nth| Family(family).free_bytes(&books, top.child(nth)))
     });
-    Some(layout.space_bytes - free_bytes.sum::<u64>())
+    Some(space_bytes - free_bytes.sum::<u64>())
 }
 
 /// A size of block that fits in no gap, if the heap is broken up. It is the least such power of two, unless `read` gives up first.
 pub fn least_refused_bytes(
     layout: &Layout,
+    space_bytes: u64,
     read: impl FnMut(&[Extent]) -> Option<Vec<Vec<u8>>>,
 ) -> Option<u64> {
     let mut onlooker = Onlooker { read, has_given_up: false };
-    let largest = (layout.space_bytes / LARGE_GAP_PART).checked_ilog2()?;
+    let largest = (space_bytes / LARGE_GAP_PART).checked_ilog2()?;
     let is_refused = |&len: &u64| {
         let search = survey::find_gap(
-            Books::of(layout),
+            Books::of(layout).grown_to(space_bytes),
             &mut onlooker,
             Sight::Peek,
             len,

@@ -168,7 +168,8 @@ impl Stripe {
         let mut ceiling = self.start_trip();
         let mut from_top = ceiling == u64::MAX;
         loop {
-            let mut node = books.top(stripe);
+            let below = books.tops(stripe).rfind(|top| top.index * top.rows() < ceiling);
+            let mut node = below.unwrap_or(books.top(stripe));
             while node.level > 1 {
                 let bytes = memory.peek(&[books.family(node)]).await?;
                 let has_room = |&child: &Node| {

@@ -86,12 +86,12 @@ struct Openings {
 
 impl<'a> Survey<'a> {
     fn new(books: Books, sight: Sight, detour: &'a Detour) -> Survey<'a> {
-        let whole = Piece { mixed: Some(books.top(0)), ..Piece::free(0..books.bytes) };
+        let tree = |top| Piece { mixed: Some(top), ..Piece::free(books.extent(top)) };
         Survey {
             books,
             sight,
             detour,
-            ahead: vec![whole],
+            ahead: books.tops(0).rev().map(tree).collect(),
             openings: vec![Openings::default(); books.levels as usize + 1],
         }
     }
@@ -133,6 +133,7 @@ impl<'a> Survey<'a> {
                 Sight::Exact => self.fetch_ahead(memory, node).await?,
                 // Beside a lost home no band is wholly free.
                 Sight::Peek if node.level > 0 && !detour.is_empty() => {}
+                Sight::Peek if node.level == books.levels => {}
                 Sight::Peek => {
                     self.push(data, 0, node);
                     return Ok(());
@@ -181,7 +182,11 @@ impl<'a> Survey<'a> {
         let mixed = (0 < free_bytes && free_bytes < len_of(&data)).then_some(node);
         match self.ahead.last_mut() {
             _ if data.is_empty() => {}
-            Some(next) if mixed.or(next.mixed).is_none() && (next.free_bytes == 0) == (free_bytes == 0) => {
+            Some(next)
+                if next.data.start == data.end
+                    && mixed.or(next.mixed).is_none()
+                    && (next.free_bytes == 0) == (free_bytes == 0) =>
+            {
                 next.data.start = data.start;
                 next.free_bytes += free_bytes;
             }
@@ -250,6 +255,15 @@ async fn search(
         if piece.free_bytes == 0 || piece.data.end <= from {
             gap = piece.data.end..piece.data.end;
             behind = None;
+            continue;
+        }
+        // No count tells of a whole tree.
+        if let Some(top) = piece.mixed.filter(|it| it.level == survey.books.levels) {
+            if gap.end != piece.data.start {
+                gap = piece.data.start..piece.data.start;
+                behind = None;
+            }
+            survey.open(memory, top).await?;
             continue;
         }
         let at_most = behind.as_ref().map_or(0, |piece| piece.free_bytes) + len_of(&gap) + piece.free_bytes;
@@ -340,7 +354,9 @@ async fn runs_in_use(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes
             _ => used.push(piece.data),
         }
     }
-    Ok(used)
+    let hole = books.hole();
+    let around = |runs: Bytes| [runs.start..runs.end.min(hole.start), runs.start.max(hole.end)..runs.end];
+    Ok(used.into_iter().flat_map(around).filter(|runs| !runs.is_empty()).collect())
 }
 
 /// The block that starts at `start`, if one does. Reads one line.
@@ -357,14 +373,14 @@ pub(crate) async fn era_from(books: Books, memory: &mut impl Memory, start: u64)
 
 /// Where the first entries of a block at `start` would be.
 pub(crate) fn header_of(books: Books, start: u64) -> Option<Bytes> {
-    let may_start = start < books.bytes && start.is_multiple_of(GRANULE);
+    let may_start = books.covers(start) && start.is_multiple_of(GRANULE);
     may_start.then(|| books.entries(&(start..(start + 1).next_multiple_of(CELL))))
 }
 
 /// The block that holds the byte at `offset`, found by stepping back to its start.
 pub(crate) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64) -> Result<Option<Bytes>> {
     let mut at = offset;
-    while at < books.bytes {
+    while books.covers(at) {
         let run = at / RUN_BYTES * RUN_BYTES;
         let path: Vec<Node> = books.path(books.leaf(at)).collect();
         let mut ranges: Vec<Bytes> = path.iter().map(|&node| books.mark(node)).map(|at| at..at + 1).collect();

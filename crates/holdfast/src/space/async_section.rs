@@ -54,7 +54,8 @@ pub struct AsyncSection {
     /// What the try failed with, if that came from above the protocol.
     pub(super) error: Option<Error>,
     tries: u32,
-    space_bytes: u64,
+    /// So many bytes from the first on are in the space, and have their distances for offsets.
+    plain_bytes: u64,
     space: Space,
 }
 
@@ -164,7 +165,7 @@ impl AsyncSection {
             shortages: Shortages::default(),
             error: None,
             tries: 1,
-            space_bytes: space.len_bytes(),
+            plain_bytes: space.len_bytes().min(space.0.layout.border().offset()),
             space,
         }
     }
@@ -490,14 +491,30 @@ impl AsyncSection {
     #[inline]
     pub(crate) fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
         let offset = addr.0.wrapping_sub(SPACE_BASE);
-        (offset <= self.space_bytes && len as u64 <= self.space_bytes - offset).then_some(offset)
+        if offset < self.plain_bytes && len as u64 <= self.plain_bytes - offset {
+            return Some(offset);
+        }
+        self.inside_grown(offset, len)
+    }
+
+    #[inline(never)]
+    fn inside_grown(&self, distance: u64, len: usize) -> Option<u64> {
+        let (border, end) = (self.space.0.layout.border(), distance.checked_add(len as u64)?);
+        (end <= self.space.len_bytes() && !border.cuts(&(distance..end)))
+            .then_some(border.offset_at(distance))
     }
 
     /// An empty range is good at any address.
     fn offset_of(&mut self, addr: Addr, len: usize) -> Result<u64> {
         self.inside(addr, len).or((len == 0).then_some(0)).ok_or_else(|| {
             let first = Addr::at_offset(0);
-            let end = Addr::at_offset(self.space_bytes);
+            let end = first + self.space.len_bytes();
+            if addr >= first && addr.0.saturating_add(len as u64) <= end.0 {
+                let seam = first + self.space.0.layout.border().offset();
+                return self.fail(Error::Invalid(format!(
+                    "{len} bytes at {addr} lie across {seam}, where this space has grown past 2 TiB; take each side by itself"
+                )));
+            }
             self.fail(Error::Invalid(format!(
                 "{len} bytes at {addr} lie outside the space, which is {first} to {end}; use an address from an \
                  allocation or a root"

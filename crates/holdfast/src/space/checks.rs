@@ -25,6 +25,9 @@ impl AsyncSection {
         let (Some(base), Some(target)) = (self.inside(base, 0), self.inside(target, 1)) else {
             return Ok(());
         };
+        if self.space().0.layout.border().cuts(&(base.min(target)..base.max(target))) {
+            return Ok(());
+        }
         // To look further would cost more with each byte between them.
         let between = match base <= target {
             true => base.max(target.saturating_sub(RUN_BYTES))..target + 1,

@@ -14,7 +14,7 @@ use crate::heap::checks::{Checks, HeapRuns};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
-use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
+use crate::{Addr, AsyncSection, Error, Result, Section, block_on};
 
 #[derive(Default)]
 pub(crate) struct SpaceState {
@@ -81,11 +81,6 @@ pub enum Foresight {
     Free(Addr),
 }
 
-/// An address outside the space gives an offset outside it, which the books refuse.
-pub(super) fn offset_of(addr: Addr) -> u64 {
-    addr.0.wrapping_sub(SPACE_BASE)
-}
-
 impl AsyncSection {
     /// Allocates zeroed memory, 16-byte aligned; from one page up, page aligned and striped over the homes.
     /// A small block goes on the home of `near`, unless that is null, full or down. Undone if the try fails.
@@ -104,7 +99,7 @@ impl AsyncSection {
         }
         let error = Error::NoSpace(format!(
             "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
-             make a cluster with a larger --space"
+             run `holdfast grow`"
         ));
         Err(section.refuse_by_reads(error).await)
     }
@@ -132,10 +127,11 @@ impl AsyncSection {
         let OneCall { section, .. } = &mut OneCall::begin(self);
         section.refuse_in_load("allocate at a given address")?;
         let mut allocator = section.take_allocator()?;
-        let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
+        let start = section.books().offset_of(addr);
+        let taken = allocator.alloc_at(*section, start, len as u64).await;
         section.heap.allocator = Some(allocator);
         if taken? {
-            section.check_block(offset_of(addr), len as u64, Checks::note_alloc)?;
+            section.check_block(start, len as u64, Checks::note_alloc)?;
             return section.check();
         }
         let error =
@@ -152,11 +148,12 @@ impl AsyncSection {
     pub async fn free_and_measure(&mut self, addr: Addr) -> Result<u64> {
         self.ask_postponed().await?;
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        if !section.is_private(offset_of(addr)) {
-            section.space().0.heap.books_if_freeing.get_or_init(|| section.books());
+        let start = section.books().offset_of(addr);
+        if !section.is_private(start) {
+            section.space().0.heap.books_if_freeing.get_or_init(|| section.books().largest());
         }
-        if let Some(len) = section.free_block(offset_of(addr)).await? {
-            section.check_block(offset_of(addr), len, Checks::note_free)?;
+        if let Some(len) = section.free_block(start).await? {
+            section.check_block(start, len, Checks::note_free)?;
             return section.check().map(|()| len);
         }
         let error = Error::Invalid(format!(
@@ -185,10 +182,7 @@ impl AsyncSection {
         for step in steps {
             match *step {
                 Foresight::Read(addr, len) => {
-                    let end = offset_of(addr).checked_add(len as u64);
-                    ranges.extend(
-                        end.filter(|&end| end <= self.space().len_bytes()).map(|end| offset_of(addr)..end),
-                    );
+                    ranges.extend(self.inside(addr, len).map(|offset| offset..offset + len as u64));
                 }
                 Foresight::Alloc { .. } if self.load.is_some() => {}
                 Foresight::Alloc { len, near } => {
@@ -196,7 +190,9 @@ impl AsyncSection {
                     ranges.extend(allocator.foresee_alloc(len as u64, self.placement(near)));
                     self.heap.allocator = Some(allocator);
                 }
-                Foresight::Free(addr) => ranges.extend(survey::header_of(self.books(), offset_of(addr))),
+                Foresight::Free(addr) => {
+                    ranges.extend(survey::header_of(self.books(), self.books().offset_of(addr)))
+                }
             }
         }
         Memory::prefetch(self, &ranges).await
@@ -212,19 +208,26 @@ impl AsyncSection {
             let next = unpublished.get(unpublished.partition_point(|it| it.end <= block.start));
             next.is_none_or(|it| block.start < it.start)
         };
-        let blocks =
-            survey::blocks(self.books(), self).await?.into_iter().filter(is_published).map(Allocation::from);
+        // If the space grows meanwhile, the try may come after blocks that lie beyond the walk.
+        let blocks = loop {
+            let space_bytes = self.space().len_bytes();
+            let blocks = survey::blocks(self.books(), self).await?;
+            if self.space().len_bytes() == space_bytes {
+                break blocks.into_iter().filter(is_published).map(Allocation::from);
+            }
+        };
         Ok(blocks.filter(|block| !layouts.contains(&block.addr.0)).collect())
     }
 
     /// The live block that holds the byte at `addr`.
     pub async fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        if section.is_private(offset_of(addr)) {
-            return section.check().map(|()| section.private_block_at(offset_of(addr)).map(Allocation::from));
+        let offset = section.books().offset_of(addr);
+        if section.is_private(offset) {
+            return section.check().map(|()| section.private_block_at(offset).map(Allocation::from));
         }
         section.refuse_in_load("look up an older block")?;
-        Ok(survey::block_at(section.books(), *section, offset_of(addr)).await?.map(Allocation::from))
+        Ok(survey::block_at(section.books(), *section, offset).await?.map(Allocation::from))
     }
 
     /// That of the blocks that this try allocates.
@@ -235,7 +238,7 @@ impl AsyncSection {
     /// Whether one live block of the old era holds all these bytes. At a block's start that reads one line of the books, which no
     /// other block shares if this one has a page or more.
     pub(super) async fn is_in_old_block(&mut self, addr: Addr, len: u64) -> Result<bool> {
-        let (offset, books) = (offset_of(addr), self.books());
+        let (offset, books) = (self.books().offset_of(addr), self.books());
         let holds = |block: &Bytes| block.end - offset >= len;
         if self.is_private(offset) {
             return Ok(self.private_block_at(offset).filter(holds).is_some() && self.era() == Era::Old);
@@ -285,7 +288,7 @@ impl AsyncSection {
         if let Some(layout) = old.layout.filter(|_| old.layout != new.layout)
             && self.read_layout(layout).await?.is_some()
         {
-            self.free_block(offset_of(Addr(layout.addr))).await?;
+            self.free_block(self.books().offset_of(Addr(layout.addr))).await?;
         }
         if roots::set(&self.books(), self, name, new).await? {
             return Ok(());
@@ -329,11 +332,14 @@ impl AsyncSection {
             return &run.heap;
         }
         let attachment = &self.space().0;
-        attachment.heap.heap.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
+        attachment
+            .heap
+            .heap
+            .get_or_init(|| Heap::new(Books::of(&attachment.layout), Some(attachment.size.clone())))
     }
 
     pub(crate) fn books(&self) -> Books {
-        self.shared_heap().books
+        self.shared_heap().whole()
     }
 
     /// The caller puts it back. If a dropped future does not, only hints are lost.
@@ -344,7 +350,7 @@ impl AsyncSection {
     }
 
     fn placement(&self, near: Addr) -> Option<u64> {
-        Some(offset_of(near)).filter(|&offset| offset < self.space().len_bytes())
+        self.space().offset_of(near)
     }
 
     fn check_root_name(&mut self, name: &[u8]) -> Result<()> {

@@ -25,7 +25,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_client::{self as client, Cache, Config, Failure, Mode, Port, SlowLog, Stats, Totals};
+use holdfast_client::{
+    self as client, Cache, Config, Failure, Mode, Port, SlowLog, SpaceSize, Stats, Totals,
+};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::view::restores::Purpose;
@@ -93,6 +95,7 @@ impl Drop for Share {
 /// What a space's clones and sections share.
 pub(crate) struct Attachment {
     pub(crate) layout: Layout,
+    pub(crate) size: Arc<SpaceSize>,
     heap: heap::SpaceState,
     calls: Calls,
     pub(crate) lookouts: crate::lookouts::Lookouts,
@@ -146,6 +149,7 @@ impl Space {
             options.cache_mib.saturating_mul(1 << 20),
         ));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
+        let size = Arc::new(SpaceSize::new(&cluster.layout, crate::addresses::follow));
         let attachment = Arc::new(Attachment {
             layout: cluster.layout.clone(),
             heap: Default::default(),
@@ -157,7 +161,7 @@ impl Space {
             sweeper: Sweeper::default(),
             first_lane: Lane::start(
                 &cluster,
-                config(&cluster, &options),
+                config(&cluster, &options, &size),
                 cache.clone(),
                 timeout_us.clone(),
                 options.claim_bound,
@@ -167,6 +171,7 @@ impl Space {
             lane_failed_at: Mutex::default(),
             earlier_reads: Default::default(),
             only_reads: key::only_reads(&cluster),
+            size,
             cluster,
             options,
             cache,
@@ -201,10 +206,16 @@ impl Space {
         self.0.timeout_us.store(timeout.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
     }
 
-    /// The size of the space.
+    /// The size of the space. `holdfast grow` can raise it while the program runs.
     #[inline]
     pub fn len_bytes(&self) -> u64 {
-        self.0.layout.space_bytes
+        self.0.size.bytes()
+    }
+
+    /// The offset of a byte of the space.
+    pub(crate) fn offset_of(&self, addr: Addr) -> Option<u64> {
+        let distance = addr.0.checked_sub(SPACE_BASE).filter(|&distance| distance < self.len_bytes())?;
+        Some(self.0.layout.border().offset_at(distance))
     }
 
     /// How many homes the space is striped over. It is fixed when the cluster is created.
@@ -214,8 +225,7 @@ impl Space {
 
     /// The home of an address by this compute node's own map; none outside the space.
     pub fn home_of(&self, addr: Addr) -> Option<u32> {
-        let offset = addr.0.checked_sub(SPACE_BASE).filter(|&offset| offset < self.len_bytes())?;
-        Some(self.home_at(offset))
+        Some(self.home_at(self.offset_of(addr)?))
     }
 
     pub(crate) fn home_at(&self, offset: u64) -> u32 {
@@ -381,7 +391,7 @@ impl Space {
         match failure {
             // A line above the space belongs to the heap or the roots, and has no address.
             Failure::Conflict(offset) => {
-                Error::Conflict(offset.filter(|&offset| offset < self.len_bytes()).map(Addr::at_offset))
+                Error::Conflict(offset.filter(|&it| !self.0.layout.border().is_of_books(it)).map(Addr::at_offset))
             }
             // Calls and executors act on these themselves. To anybody else they say that another try may do.
             Failure::Busy(offset) => Error::Conflict(Some(Addr::at_offset(offset))),
@@ -409,7 +419,7 @@ impl Space {
     }
 }
 
-fn config(cluster: &ClusterFile, options: &Options) -> Config {
+fn config(cluster: &ClusterFile, options: &Options, size: &Arc<SpaceSize>) -> Config {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
     let program = std::env::current_exe().unwrap_or_default();
     let name = format!(
@@ -422,6 +432,7 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
     let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.nodes())).flatten();
     Config {
         added: cluster.added.clone(),
+        size: size.clone(),
         purpose: options.purpose,
         tries_in_flight: options.tries_in_flight,
         direct: options.direct,
@@ -466,6 +477,13 @@ impl Attachment {
     }
 
     fn unavailable(&self, group: GroupId) -> Error {
+        if self.size.is_in_the_way() {
+            return Error::Unavailable(
+                "the space has grown while this process was not attached, and plain pointers cannot have its new addresses: \
+                 something else is mapped there, or `ulimit -v` is too low"
+                    .into(),
+            );
+        }
         if group == GroupId::Root && self.lanes().any(|lane| lane.shared.is_full_of_records()) {
             return Error::Unavailable(
                 "this process has been fenced so often that the records of its tries fill their share of its memory. It \
@@ -588,7 +606,7 @@ impl Attachment {
             && lock(&self.lane_failed_at).is_none_or(|at| at.elapsed() >= LANE_RETRY_AFTER)
             && self.lanes_begun.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok()
         {
-            let config = config(&self.cluster, &self.options);
+            let config = config(&self.cluster, &self.options, &self.size);
             let started = Lane::start(
                 &self.cluster,
                 config,

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use super::OneCall;
-use super::heap::offset_of;
 use crate::heap::books::{self, Era, HEADER_BYTES};
 use crate::heap::memory::len_of;
 use crate::heap::survey;
@@ -140,7 +139,7 @@ impl AsyncSection {
 
     /// What asking it reads first, unless that needs no fetching.
     fn range_of(&self, witness: Witness) -> Option<(u64, usize)> {
-        let start = offset_of(witness.collection);
+        let start = self.books().offset_of(witness.collection);
         let range = match witness.proof {
             Proof::Seal { addr, .. } => (self.inside(addr, size_of::<u64>())?, size_of::<u64>()),
             Proof::OldBlock { .. } => {

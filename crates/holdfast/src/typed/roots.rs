@@ -15,7 +15,7 @@ use crate::heap::roots::{RootValue, StoredLayout};
 use crate::heap::survey;
 use crate::layout::{Layout, MAX_LAYOUT_BYTES};
 use crate::space::OneCall;
-use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, SPACE_BASE, Section, block_on};
+use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, block_on};
 
 /// A type as a binding for another language names it.
 #[derive(Clone, Copy, Debug)]
@@ -390,7 +390,7 @@ impl AsyncSection {
 
     /// All that can be seen of a root with no layout: whether the type is larger than the block that starts there.
     async fn overrun(&mut self, root: RootValue, json: &[u8]) -> Result<Option<String>> {
-        let offset = root.addr.wrapping_sub(SPACE_BASE);
+        let offset = self.books().offset_of(Addr(root.addr));
         if root.layout.is_some() || self.is_private(offset) {
             return Ok(None);
         }

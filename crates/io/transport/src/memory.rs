@@ -18,6 +18,11 @@ pub fn memory_limit_bytes(sharers: u64) -> Option<u64> {
     own.chain(machine).chain(cgroup).min()
 }
 
+/// The memory of a machine that gives each of so many processes this limit.
+pub fn machine_bytes_for(limit_bytes: u64, sharers: u64) -> u64 {
+    (limit_bytes * sharers).div_ceil(MACHINES_SPARE_ONE_IN - 1) * MACHINES_SPARE_ONE_IN
+}
+
 fn total_bytes(meminfo: &str) -> Option<u64> {
     let line = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
     line.trim().strip_suffix("kB")?.trim().parse::<u64>().ok().map(|kib| kib << 10)

@@ -1,16 +1,20 @@
 //! What a program chooses about its coordinator.
 
+use std::sync::Arc;
+
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::view::restores::Purpose;
 
-use crate::SlowLog;
+use crate::{Reserved, SlowLog, SpaceSize};
 
 /// Where the cluster is, and how to treat it.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The cluster as it was founded, from the cluster file.
     pub layout: Layout,
+    /// Follows the growth of the space. A process's coordinators must share it.
+    pub size: Arc<SpaceSize>,
     /// The nodes that were added since, as far as the cluster file tells.
     pub added: Vec<NodeInfo>,
     /// For the operator: host, program and process id.
@@ -43,6 +47,7 @@ impl Config {
         let stamp_asks_in_flight = if layout.cells > 0 { 24 } else { 8 };
         Config {
             reads_early: layout.cells > 0,
+            size: Arc::new(SpaceSize::new(&layout, |_| Reserved::All)),
             layout,
             added: Vec::new(),
             purpose: Purpose::Program,

@@ -28,8 +28,8 @@ use holdfast_wire::view::restores::Purpose;
 use super::clock::Clock;
 use super::completions::Completions;
 use super::router::Router;
-use crate::Shared;
 use crate::port::{Done, Failure, STAMP_LIFE};
+use crate::{Reserved, Shared};
 
 /// After this long without a word from the root's leader, its other replicas are tried too. It goes by the beats, since they must
 /// reach the next leader before a fence, whatever the failover time.
@@ -161,8 +161,11 @@ impl Membership {
     /// Takes the epoch that the root offers, if that is safe, and returns whether it did. Joins are repeated, so an offer may be old.
     pub fn begin_epoch(&mut self, epoch: Epoch, view: &View, clock: &Clock) -> bool {
         let is_new = epoch > self.last_epoch && !view.is_fenced(epoch);
-        let is_taken =
-            is_new && self.epoch.is_none() && !self.has_left && self.shared.history.allows_epoch(view);
+        let is_taken = is_new
+            && self.epoch.is_none()
+            && !self.has_left
+            && self.shared.history.allows_epoch(view)
+            && self.follow_size(view) != Some(Reserved::NotTheSpace);
         if is_taken {
             self.epoch = Some(epoch);
             self.last_epoch = epoch;
@@ -171,6 +174,11 @@ impl Membership {
             self.beat_now(clock);
         }
         is_taken
+    }
+
+    /// None if another coordinator has followed a later view.
+    fn follow_size(&self, view: &View) -> Option<Reserved> {
+        self.shared.size.follow(view).or(self.shared.size.is_in_the_way().then_some(Reserved::NotTheSpace))
     }
 
     pub fn end_epoch(&mut self, clock: &Clock) {
@@ -332,6 +340,15 @@ impl Membership {
         let view_version = router.view().version;
         if self.epoch.is_none() && self.shared.history.is_over() {
             return false;
+        }
+        match (self.follow_size(router.view()), self.epoch.zip(router.view().size.growth)) {
+            // It is fenced for its silence, and so holds nobody up.
+            (Some(Reserved::NotTheSpace), _) => return true,
+            (Some(reserved), Some((epoch, growth))) => {
+                let follows = reserved == Reserved::All;
+                self.tell_root(RootRequest::Follows { epoch, since: growth.since, follows }, clock, router);
+            }
+            _ => {}
         }
         if self.has_resigned && !router.view().is_fenced(self.last_epoch) {
             self.tell_root(RootRequest::Leave(self.last_epoch), clock, router);

@@ -207,7 +207,9 @@ impl Crawler {
 
     /// An object begins in this line.
     pub fn wish_for_books(&mut self, line: LineNo) {
-        if let Some(offset) = self.geometry.offset_of(SPACE_BASE + line * LINE_BYTES as u64) {
+        if let Some(offset) =
+            self.geometry.offset_of(SPACE_BASE + holdfast_wire::space::distance_of(line * LINE_BYTES as u64))
+        {
             self.wishes.push(Wish::plain(line_at(self.geometry.entry_of(offset))));
         }
     }

@@ -487,7 +487,8 @@ impl Executor {
     fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         let age = queued.age;
-        let is_step = self.workspace.missing.len() == 1 && last < self.workspace.books_from;
+        let is_step =
+            self.workspace.missing.len() == 1 && !workspace::is_of_books(last, self.workspace.border);
         queued.steps += u32::from(is_step);
         // A home sends no leads with a line that the crawler has asked for, and that keeps only a step or two ahead.
         if is_step && queued.steps.is_multiple_of(STEPS_PER_EXPLORATION) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::prefetch::prefetch;
-use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PageNo, pointee};
+use holdfast_wire::space::{Border, LINE_BYTES, OFFSET_LIMIT, PageNo};
 use holdfast_wire::time::Time;
 
 use super::log::{Add, Embargo, Log, Undo};
@@ -20,6 +20,11 @@ use super::store::{
 };
 use crate::port::Failure;
 use crate::shared::SlotMap;
+
+#[inline]
+pub(super) fn is_of_books(line: LineNo, border: Border) -> bool {
+    border.is_of_books(line * LINE_BYTES as u64)
+}
 
 /// A run that touches more than this would hold up the calls beside it, so it belongs in its caller's process.
 pub(super) const MAX_LINES_PER_RUN: usize = 1 << 14;
@@ -49,7 +54,7 @@ pub(super) enum Stop {
 pub struct Workspace {
     pub(super) store: Store,
     /// The first line of the heap's books.
-    pub(super) books_from: LineNo,
+    pub(super) border: Border,
     pub(super) embargo: Embargo,
     /// No batch has committed later.
     pub(super) saved_at: Time,
@@ -143,7 +148,9 @@ impl Workspace {
             let line = &self.store[place];
             copy(&mut into[in_range], &line.bytes[in_line]);
             if is_cold {
-                line.words().filter_map(pointee).for_each(|it| self.store.warm_index(line_at(it)));
+                line.words()
+                    .filter_map(|word| self.border.pointee(word))
+                    .for_each(|it| self.store.warm_index(line_at(it)));
             }
         }
         self.check_missing()
@@ -300,13 +307,7 @@ fn copy(into: &mut [u8], from: &[u8]) {
 /// For the executor.
 impl Workspace {
     pub(super) fn new(map: Arc<SlotMap>, store: Store, homes: usize, border: Border) -> Workspace {
-        Workspace {
-            store,
-            books_from: line_at(border.offset()),
-            map: Some(map),
-            is_connected: vec![false; homes],
-            ..Workspace::default()
-        }
+        Workspace { store, border, map: Some(map), is_connected: vec![false; homes], ..Workspace::default() }
     }
 
     pub(super) fn map(&self) -> &SlotMap {
@@ -348,7 +349,7 @@ impl Workspace {
     pub(super) fn drop_idle_writes(&mut self) {
         self.writes.retain(|undo| {
             let line = &mut self.store[undo.place];
-            if undo.line < self.books_from || undo.before != Some(line.bytes) {
+            if !is_of_books(undo.line, self.border) || undo.before != Some(line.bytes) {
                 return true;
             }
             line.in_run = Touch::Read;

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use holdfast_wire::ops::{Op, are_zeroes};
 use holdfast_wire::shelves::{ENTRY_BYTES, GRANULE, Shelves};
-use holdfast_wire::space::{Extent, LINE_BYTES, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Border, Extent, LINE_BYTES, PAGE_BYTES, PageNo};
 
 use super::PageStore;
 
@@ -41,6 +41,12 @@ impl PageStore {
     pub fn watch_books(&mut self, shelves: Shelves) {
         self.freed.shelves = Some(shelves);
         self.freed.watched = shelves.border.offset() / PAGE_BYTES as u64..shelves.roots() / PAGE_BYTES as u64;
+    }
+
+    /// Where the books lie that it watches.
+    #[inline]
+    pub fn border(&self) -> Border {
+        self.freed.shelves.map_or(Border::High, |it| it.border)
     }
 
     /// The noted pages from this one on, ascending. Some are of the books, and may be all zero.

@@ -5,7 +5,7 @@
 //! and all objects are as long as the one that was asked for. A wrong guess costs only its bytes.
 
 use holdfast_pages::PageStore;
-use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES, pointee};
+use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 
 const WORD_BYTES: usize = 8;
 const MAX_OBJECT_BYTES: usize = 4 * LINE_BYTES;
@@ -58,7 +58,10 @@ pub fn follow(
         for (word, &bytes) in object.as_chunks::<WORD_BYTES>().0.iter().enumerate() {
             let is_followed =
                 leads.len() <= scope.max_objects && (lead.depth < scope.branching_depth || word == lead.word);
-            let Some(offset) = pointee(u64::from_le_bytes(bytes)).filter(|_| is_followed) else { continue };
+            let Some(offset) = pages.border().pointee(u64::from_le_bytes(bytes)).filter(|_| is_followed)
+            else {
+                continue;
+            };
             let object = object_at(offset, len);
             if leads.iter().any(|known| known.object == object) || !within_reach(object.into()) {
                 continue;

@@ -10,6 +10,7 @@ use holdfast_wire::activity::Activity;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{Beat, Gathered, Led, Message, Pulse, Report, RootReply, RootRequest};
+use holdfast_wire::shelves::Shelves;
 use holdfast_wire::view::Change;
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::view::restores::Purpose;
@@ -18,6 +19,7 @@ use holdfast_wire::voucher::Voucher;
 use super::balance::Balancer;
 use super::census::Census;
 use super::contention::Reports;
+use super::growth::Followers;
 use super::issuer::Issuer;
 use super::marks::Marks;
 use super::members::{Members, is_left_to_gateway};
@@ -43,6 +45,7 @@ pub(super) struct Leader {
     census: Census,
     briefings: Briefings,
     skipper: Skipper,
+    followers: Followers,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
     pub contention: Reports,
@@ -62,6 +65,7 @@ impl Leader {
             census: Census::default(),
             briefings: Briefings::default(),
             skipper: Skipper::default(),
+            followers: Followers::default(),
             activity: Activity::default(),
             contention: Reports::new(cx.clock.now),
         };
@@ -118,6 +122,10 @@ impl Leader {
             (Peer::Compute(peer), RootRequest::Prove { epoch, secret }) => {
                 self.members.handle_proof(peer, epoch, secret, &mut self.log, state)
             }
+            (Peer::Compute(peer), RootRequest::Follows { epoch, since, follows }) => {
+                self.followers.hear(peer, epoch, since, follows, &state.view);
+                None
+            }
             (Peer::Compute(_), RootRequest::SkipEpochs { through, view_version }) => {
                 for change in self.skipper.skip(through, &state.view, cx) {
                     self.log.propose(change);
@@ -130,6 +138,11 @@ impl Leader {
             }
             (_, RootRequest::Order(order)) if order.forces() && !cx.shared.is_salvage => None,
             (_, RootRequest::Order(order)) if order.requires_more_than(cx.shared.config.levels.newest) => {
+                None
+            }
+            (_, RootRequest::Order(order))
+                if order.grows_beyond(Shelves::of(&cx.shared.config.layout).most_bytes()) =>
+            {
                 None
             }
             (_, RootRequest::Order(order)) if state.view.accepts(&order) => {
@@ -355,6 +368,7 @@ impl Leader {
             self.marks.sum_up_settled(state, cx);
             if self.log.is_idle()
                 && let Some(change) = levels::next_change(&state.view, &self.supervisor, cx)
+                    .or_else(|| self.followers.next_change(&state.view))
                     .or_else(|| self.supervisor.next_change(&state.view, cx))
             {
                 tracing::info!(?change, "tending the nodes");

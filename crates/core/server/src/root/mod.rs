@@ -7,6 +7,7 @@ mod balance;
 mod census;
 mod contention;
 mod downtime;
+mod growth;
 mod issuer;
 mod leader;
 mod leases;

@@ -89,7 +89,7 @@ pub struct Layout {
     pub homes: u32,
     /// Replicas of each home; at most the number of nodes.
     pub replicas: u32,
-    /// The size of the space that programs address, at most
+    /// The size that the space had before it [grew](crate::view::size), at most
     /// [`MAX_SPACE_BYTES`](crate::space::MAX_SPACE_BYTES).
     pub space_bytes: u64,
     /// The timeouts. A cluster file may leave them out, for the defaults.

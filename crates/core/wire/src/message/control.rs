@@ -92,6 +92,15 @@ pub enum RootRequest {
     },
     /// From level 3: what a compute node's sections have met since its last such report. Not answered.
     Contention(Box<crate::contention::Contention>),
+    /// From level 3, with each beat while the space [grows](crate::view::size). Not answered.
+    Follows {
+        /// The sender's.
+        epoch: Epoch,
+        /// Names the stage.
+        since: u64,
+        /// False if the sender has something of its own in the new range.
+        follows: bool,
+    },
 }
 
 /// What the root, or a relay in its name, sends back for a [`RootRequest`].

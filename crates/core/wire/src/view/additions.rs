@@ -10,6 +10,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::View;
+use super::size::Size;
 use crate::identity::TimelineId;
 use crate::ids::Epoch;
 use crate::levels::InForce;
@@ -24,6 +25,7 @@ enum Addition {
     ClosedAt(Epoch),
     LastEarlyReader(Epoch),
     Timeline(TimelineId),
+    Size(Size),
 }
 
 impl View {
@@ -33,7 +35,11 @@ impl View {
         let reader =
             (self.last_early_reader > 0).then_some(Addition::LastEarlyReader(self.last_early_reader));
         let timeline = (self.timeline != TimelineId::NONE).then_some(Addition::Timeline(self.timeline));
-        [level, self.closed_at.map(Addition::ClosedAt), reader, timeline].into_iter().flatten().collect()
+        let size = (self.size != Size::default()).then(|| Addition::Size(self.size.clone()));
+        [level, self.closed_at.map(Addition::ClosedAt), reader, timeline, size]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn take_addition(&mut self, addition: Addition) {
@@ -41,6 +47,7 @@ impl View {
             Addition::Level(level) => self.level = level,
             Addition::ClosedAt(epoch) => self.closed_at = Some(epoch),
             Addition::LastEarlyReader(epoch) => self.last_early_reader = epoch,
+            Addition::Size(size) => self.size = size,
             Addition::Timeline(timeline) => self.timeline = timeline,
         }
     }

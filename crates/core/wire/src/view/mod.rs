@@ -10,6 +10,7 @@ mod closing;
 pub mod forcing;
 pub mod orders;
 pub mod restores;
+pub mod size;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::forcing::Forcing;
 use self::orders::{Duty, Order};
 use self::restores::Purpose;
+use self::size::Size;
 use crate::identity::{History, ProcessId, Registration, TimelineId, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer, Position, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
@@ -175,6 +177,9 @@ pub struct View {
     /// A program's copy is brought up to date only within one timeline.
     #[serde(skip)]
     pub timeline: TimelineId,
+    /// What has become of the size in the cluster file.
+    #[serde(skip)]
+    pub size: Size,
 }
 
 /// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
@@ -270,6 +275,13 @@ pub enum Change {
     Timeline(TimelineId),
     /// From level 3: this epoch ends [unused](crate::message::RootRequest::SkipEpochs), if it is the next.
     Skipped(Epoch),
+    /// From level 3: every live epoch follows this stage of a [growth](size), or one has refused it.
+    StageEnded {
+        /// Names the stage. The change does nothing unless that is the present one.
+        since: u64,
+        /// Its process has something of its own in the new range.
+        refuser: Option<Epoch>,
+    },
 }
 
 /// Brings a copy of the view up to date.
@@ -360,6 +372,7 @@ impl View {
             closed_at: None,
             last_early_reader: 0,
             timeline: TimelineId::NONE,
+            size: Size::default(),
         }
     }
 
@@ -513,6 +526,7 @@ impl View {
             }
             &Change::Timeline(timeline) => self.timeline = timeline,
             &Change::Skipped(epoch) => self.next_epoch += u64::from(epoch == self.next_epoch),
+            &Change::StageEnded { since, refuser } => self.end_stage(since, refuser),
             Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {

@@ -96,12 +96,19 @@ pub enum Step {
     Close,
     /// Lets them in again.
     Open,
+    /// From level 3: begins a [growth](crate::view::size) of the space to so many bytes, unless one is under way.
+    Grow(u64),
 }
 
 impl Order {
     /// Whether it would shut out a release whose newest level is this.
     pub fn requires_more_than(&self, newest: Level) -> bool {
         self.steps.iter().any(|step| matches!(*step, Step::Require(level) if level > newest))
+    }
+
+    /// Whether it would make the space larger than this.
+    pub fn grows_beyond(&self, most_bytes: u64) -> bool {
+        self.steps.iter().any(|step| matches!(*step, Step::Grow(bytes) if bytes > most_bytes))
     }
 
     /// Whether it would force a home on, which only a salvage allows.
@@ -221,6 +228,7 @@ impl View {
                 Step::Assign(node, _) | Step::GiveUp { node, .. } => node < nodes,
                 Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } | Step::TrustDisks(_) => true,
+                Step::Grow(_) => self.level.written >= Level::THIRD,
                 Step::Require(_) | Step::Close | Step::Open => true,
             })
     }
@@ -265,6 +273,7 @@ impl View {
                 Step::Require(level) => self.level.required = self.level.required.max(level),
                 Step::Close => self.closed_at = self.closed_at.or(Some(self.next_epoch)),
                 Step::Open => self.closed_at = None,
+                Step::Grow(bytes) => self.begin_growth(bytes),
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);

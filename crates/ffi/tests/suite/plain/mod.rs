@@ -83,6 +83,13 @@ fn at_every_level_of_optimization() {
 }
 
 #[test]
+fn the_space_grows_under_plain_pointers_but_not_over_the_programs_own_memory() {
+    let cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 2 << 40);
+    let binary = build(&cluster, &format!("{GCC} -O2"), &program("cpp/growth.cpp"));
+    run(&cluster, &binary, &[holdfast_testbed::binary().to_str().unwrap()]);
+}
+
+#[test]
 fn with_other_options() {
     let for_gcc = [
         // GCC 12 then finds fault with std::string, in code that is no twin.

@@ -39,6 +39,8 @@ pub enum Task {
         restorer: Epoch,
         /// The cluster has the same shape, so the heap's books are written as they are.
         with_books: bool,
+        /// The backup's space had grown past its books.
+        has_seam: bool,
     },
 }
 

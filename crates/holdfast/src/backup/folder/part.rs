@@ -158,10 +158,12 @@ impl<W: Write> Writer<W> {
         assert!(self.last_page.replace(page) < Some(page), "a part's pages ascend");
         let offset = page * PAGE_BYTES as u64;
         let is_zero = *bytes == [0; PAGE_BYTES];
-        if self.border.is_of_books(offset) {
+        // Data past the seam comes among the books.
+        if offset >= self.border.offset() {
             self.begin_books()?;
-        } else if !is_zero {
-            self.part.data_end = offset + PAGE_BYTES as u64;
+        }
+        if !is_zero && !self.border.is_of_books(offset) {
+            self.part.data_end = holdfast_wire::space::distance_of(offset) + PAGE_BYTES as u64;
         }
         let (mask, bytes) = if is_zero { (0, &[][..]) } else { (mask, bytes) };
         self.record.extend([page, mask].map(u64::to_le_bytes).as_flattened());

@@ -40,6 +40,9 @@ pub struct Manifest {
     pub stamp: Time,
     /// When the stamp was taken.
     pub taken_at: SystemTime,
+    /// As the cluster was founded, which says where its books lie.
+    pub founded_bytes: u64,
+    /// At the stamp, or later.
     pub space_bytes: u64,
     /// Each stripe's parts, oldest first.
     pub stripes: Vec<Vec<Part>>,
@@ -159,7 +162,7 @@ impl Point {
 
     pub(super) fn books(&self) -> Books {
         let homes = u64::from(self.homes());
-        Books::new(Shelves::new(self.manifest.space_bytes, homes), self.manifest.space_bytes)
+        Books::new(Shelves::new(self.manifest.founded_bytes, homes), self.manifest.space_bytes)
     }
 
     /// Reads and verifies all its parts on this machine. It needs no cluster.

@@ -31,6 +31,7 @@ impl Point {
     pub fn fit(
         &self,
         layout: &Layout,
+        space_bytes: u64,
         nodes: &mut dyn Nodes,
         progress: Progress<'_>,
     ) -> Result<Restore<'_>, BackupError> {
@@ -38,15 +39,17 @@ impl Point {
         crew.muster();
         crew.run(self.jobs(Task::Check), progress)?;
         drop(crew);
-        if (layout.homes, layout.space_bytes) == (self.homes(), self.space_bytes()) {
+        if (layout.homes, layout.space_bytes) == (self.homes(), self.manifest.founded_bytes)
+            && space_bytes >= self.space_bytes()
+        {
             return Ok(Restore { point: self, books: None });
         }
         let books = self.transcribe()?;
         let needed_bytes = self.parts().map(|it| it.data_end).fold(books.space_bytes(), u64::max);
-        if needed_bytes > layout.space_bytes {
+        if needed_bytes > space_bytes {
             return Err(BackupError::TooLarge(needed_bytes));
         }
-        Ok(Restore { point: self, books: Some(books.fit(layout)?) })
+        Ok(Restore { point: self, books: Some(books.fit(layout, space_bytes)?) })
     }
 
     fn jobs(&self, task: Task) -> impl Iterator<Item = Job> {
@@ -63,7 +66,9 @@ impl Point {
                 parts,
                 |it| it.books_at..it.list_at,
                 |number, page, _| {
-                    transcript.paper.put(number * PAGE_BYTES as u64, page);
+                    if transcript.books.border.is_of_books(number * PAGE_BYTES as u64) {
+                        transcript.paper.put(number * PAGE_BYTES as u64, page);
+                    }
                     Ok(transcript.paper.check()?)
                 },
             )?;
@@ -89,7 +94,11 @@ impl Restore<'_> {
         crew.grant = Some(grant);
         crew.muster();
         crew.run(
-            self.point.jobs(Task::Write { restorer: stage.epoch, with_books: self.books.is_none() }),
+            self.point.jobs(Task::Write {
+                restorer: stage.epoch,
+                with_books: self.books.is_none(),
+                has_seam: self.point.books().border.cuts(&(0..self.point.space_bytes())),
+            }),
             progress,
         )?;
         drop(crew);

@@ -112,7 +112,14 @@ fn make_passes(
             pass_bytes += part.map_or(0, |it| it.len_bytes);
             parts.extend(part);
         }
-        let manifest = Manifest { lineage, stamp, taken_at, space_bytes: layout.space_bytes, stripes };
+        let manifest = Manifest {
+            lineage,
+            stamp,
+            taken_at,
+            founded_bytes: layout.space_bytes,
+            space_bytes: space.len_bytes(),
+            stripes,
+        };
         if is_valid && is_exact {
             let has_limited_writes = crew.write_bytes_per_s.is_some();
             drop(crew);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use holdfast_client::{Changes, Copied, Copier, Moment};
 use holdfast_wire::Epoch;
 use holdfast_wire::message::decode;
-use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Border, PAGE_BYTES, PageNo, distance_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::restores::Purpose;
 use rustix::fs::{MemfdFlags, Mode, fchmod, memfd_create};
@@ -159,7 +159,9 @@ impl Site {
                     })?;
                 }
             }
-            Task::Write { restorer, with_books } => self.write(job, restorer, with_books, board)?,
+            Task::Write { restorer, with_books, has_seam } => {
+                self.write(job, restorer, with_books, has_seam, board)?
+            }
         }
         Ok(Outcome::Whole)
     }
@@ -281,9 +283,16 @@ impl Site {
         }
     }
 
-    fn write(&self, job: &Job, restorer: Epoch, with_books: bool, board: &Board) -> Result<(), BackupError> {
+    fn write(
+        &self,
+        job: &Job,
+        restorer: Epoch,
+        with_books: bool,
+        has_seam: bool,
+        board: &Board,
+    ) -> Result<(), BackupError> {
         let (space, stage) = (self.space()?, Stage { epoch: restorer, pass: 0 });
-        let section_of = |part: &Part| 0..if with_books { part.list_at } else { part.books_at };
+        let section_of = |part: &Part| 0..if with_books || has_seam { part.list_at } else { part.books_at };
         let all = job.parts.iter().map(|it| section_of(it).end).sum();
         // If the backup's cluster was itself restored, it has a note of its own.
         let note = Books::of(&space.0.layout).restore_note() / PAGE;
@@ -295,8 +304,10 @@ impl Site {
         writers::run(WRITERS_PER_JOB, space.timeout(), &space.0.layout.timing, put, |writers| {
             let mut pages = Vec::new();
             part::merge(&self.folder, &job.parts, section_of, |number, page, done| {
-                if number != note {
-                    pages.push((number, *page));
+                if with_books {
+                    pages.extend((number != note).then_some((number, *page)));
+                } else if !(has_seam && Border::Low.is_of_books(number * PAGE)) {
+                    pages.push((space.0.layout.border().offset_at(distance_of(number * PAGE)) / PAGE, *page));
                 }
                 let bytes = pages.len() * PAGE_BYTES;
                 if pages.len() == PAGES_PER_SECTION || bytes >= writers.job_bytes() {

@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     fn process(&self) -> Arc<Heap> {
-        Heap::new(self.books)
+        Heap::new(self.books, None)
     }
 
     fn begin(&self, process: &Arc<Heap>) -> Try {

@@ -31,7 +31,7 @@ use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
 use crate::lock::lock;
-use crate::{AsyncSection, SPACE_BASE, Section, Space, block_on, exits};
+use crate::{Addr, AsyncSection, Section, Space, block_on, exits};
 
 /// A run has overrun once the watcher has seen it this many times, which is before the homes give the executor up. Time
 /// that the whole process was paused for does not count.
@@ -235,7 +235,7 @@ fn run(
     watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
     // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
     unsafe { libc::nice(NICENESS) };
-    let heap = Heap::for_executor(Books::of(&space.0.layout));
+    let heap = Heap::for_executor(Books::of(&space.0.layout), Some(space.0.size.clone()));
     let mut runner = Runner {
         section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),
         errands: Vec::new(),
@@ -252,7 +252,7 @@ fn run(
     let memory_bytes = space.0.options.cache_mib.saturating_mul(1 << 20).max(1 << 20);
     let config = ExecutorConfig {
         memory_bytes,
-        geometry: Box::new(Books::of(&space.0.layout)),
+        geometry: Box::new(Books::of(&space.0.layout).largest()),
         expect_random_access: prefer_huge_pages,
     };
     block_on(async {
@@ -405,7 +405,7 @@ fn without_last_zeros(output: &[u8]) -> Bytes {
 
 impl Geometry for Books {
     fn offset_of(&self, word: u64) -> Option<u64> {
-        Some(word.wrapping_sub(SPACE_BASE)).filter(|&offset| self.covers(offset))
+        Some(Books::offset_of(self, Addr(word))).filter(|&offset| self.covers(offset))
     }
 
     fn entry_of(&self, offset: u64) -> u64 {

@@ -133,7 +133,7 @@ impl AsyncSection {
     /// and may be read until the commit begins or the try ends.
     #[doc(hidden)]
     pub fn private_page(&mut self, addr: crate::Addr) -> Option<*const u8> {
-        let offset = addr.0.checked_sub(crate::SPACE_BASE)?;
+        let offset = self.inside(addr, 1)?;
         Some(self.load.as_mut()?.heap.arena_at(offset)?.page_at(offset))
     }
 

@@ -17,7 +17,7 @@ use crate::chance::unshared;
 use crate::heap::block::Block;
 use crate::heap::memory::{Bytes, Memory};
 use crate::heap::{RootValue, roots, survey};
-use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE};
+use crate::{Addr, AsyncSection, Error, Result};
 
 /// Its last byte is the version of the records' layout.
 pub(crate) const ROOT_NAME: &[u8] = b"\0holdfast loads 1";
@@ -131,8 +131,9 @@ impl Record {
         Ok(arenas.into_iter().map(|[start, end]| start..end).collect())
     }
 
-    fn block(&self) -> Bytes {
-        self.addr.0 - SPACE_BASE..self.addr.0 - SPACE_BASE + RECORD_BYTES
+    fn block(&self, section: &AsyncSection) -> Bytes {
+        let start = section.books().offset_of(self.addr);
+        start..start + RECORD_BYTES
     }
 
     /// After this, the section commits only if the load still has the record.
@@ -208,7 +209,7 @@ impl Record {
             Some(previous) => write_words(section, previous.addr, &[next])?,
             None => set_first(section, Addr(next)).await?,
         }
-        release(section, self.block()).await.map(drop)
+        release(section, self.block(section)).await.map(drop)
     }
 }
 
@@ -264,7 +265,7 @@ pub(super) async fn list(section: &mut AsyncSection) -> Result<Vec<Record>> {
 pub(crate) async fn unpublished(section: &mut AsyncSection) -> Result<Vec<Bytes>> {
     let mut blocks = Vec::new();
     for record in list(section).await? {
-        blocks.push(record.block());
+        blocks.push(record.block(section));
         blocks.extend(record.arenas(section).await?);
     }
     blocks.sort_unstable_by_key(|block| block.start);

@@ -226,7 +226,8 @@ impl Leader {
 
     pub(super) fn handle_reclaim(&mut self, message: Reclaim, state: &mut State, cx: &mut Host) {
         let shelves = Shelves::of(&cx.shared.config.layout);
-        let is_data = |page: &PageNo| *page < shelves.border.offset() / PAGE;
+        let is_data =
+            |page: &PageNo| Extent::whole(*page).is_valid() && !shelves.border.is_of_books(page * PAGE);
         match message {
             Reclaim::Freed(pages) => pages.into_iter().for_each(|page| state.pages.note_freed(page)),
             Reclaim::Ask { asker, time, pages } if !self.clock.is_wild(time, cx) => {
