@@ -64,7 +64,7 @@ void hf_set_timeout_ms(hf_space *space, uint32_t ms);
  * UINT32_MAX outside the space. */
 uint32_t hf_home_of(hf_space *space, hf_addr addr);
 uint32_t hf_home_count(hf_space *space);
-uint64_t hf_space_bytes(hf_space *space);
+uint64_t hf_space_bytes(hf_space *space); /* `holdfast grow` can raise it */
 
 /* What this process has done since it attached. A try is counted when it ends. */
 typedef struct hf_statistics {

@@ -153,6 +153,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [containers](decisions/containers.md): standard containers whose elements lie where they do, and a ported solver
 - [loads](decisions/loads.md): a section whose new blocks are private, who cleans up after it, long reads, and why the ported solver is slow
 - [reclaiming](decisions/reclaiming.md): how pages that small frees have emptied go back
+- [growth](decisions/growth.md): making the space larger under running programs, also past its books
 - [large-spaces](decisions/large-spaces.md): 16 TiB, and what `init` chooses
 - [snapshots](decisions/snapshots.md): reading at an earlier stamp, with an expiry or without
 - [cost-of-an-access](decisions/cost-of-an-access.md): tables of pages behind `p->`, plain loads and the undo log

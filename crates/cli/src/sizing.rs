@@ -56,7 +56,7 @@ pub fn needs(layout: &Layout) -> String {
     let most = |of: &dyn Fn(&[u64]) -> u64| {
         let bytes = machines.values().map(|nodes| of(nodes)).max().unwrap_or(0);
         // It is shown to a tenth of its unit, which must not round it down.
-        let tenth = (1 << (bytes.max(1).ilog2() / 10 * 10)) as f64 / 10.0;
+        let tenth = (1_u64 << (bytes.max(1).ilog2() / 10 * 10)) as f64 / 10.0;
         ByteSize(((bytes as f64 / tenth).ceil() * tenth) as u64)
     };
     let [warm, cold] = [false, true].map(|may_be_cold| {

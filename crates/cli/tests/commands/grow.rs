@@ -38,19 +38,24 @@ fn a_space_of_2_tib_grows_under_load_and_comes_through_a_restart_and_both_kinds_
     let mut source = start(3, 4, 2 * TIB);
     let space = attach(source.folder());
     build(&space);
-    let mut signed = vec![space.run(|it| signed_block(it, TIB + TIB / 2)).unwrap()];
+    let mut signed = vec![Addr(SPACE_BASE + TIB / 4)];
+    space.run(|it| it.alloc_at(signed[0], (3 * TIB / 2) as usize)).unwrap();
+    space.run(|it| it.write(signed[0], &signed[0].0.to_le_bytes())).unwrap();
     assert!(matches!(space.run(|it| signed_block(it, TIB)), Err(Error::NoSpace(_))));
     under_load(&space, || grow_to_4_tib(&source));
     assert_eq!(space.len_bytes(), 4 * TIB);
     signed.extend([TIB, 1 << 20, 5000].map(|len| space.run(|it| signed_block(it, len)).unwrap()));
     assert_eq!(signed[1], SEAM);
+    // So that the load's blocks go past the seam.
+    space.run(|it| it.alloc_at(Addr(SPACE_BASE + (1 << 30)), (TIB / 4 - (1 << 30)) as usize)).unwrap();
+    space.run(|it| it.alloc(TIB as usize / 4 - (1 << 30), Addr(0))).unwrap();
     let mut load = space.begin_load().unwrap();
-    signed.extend([TIB / 2, 48, 100_000].map(|len| signed_block(&mut load, len.min(8 << 20)).unwrap()));
+    signed.extend([2 << 30, 48, 100_000].map(|len| signed_block(&mut load, len).unwrap()));
     load.commit().unwrap();
     drop(load);
     let late = attach(source.folder());
     signed.push(late.run(|it| signed_block(it, 16)).unwrap());
-    assert!(signed[7] > SEAM + TIB);
+    assert!(signed[4] > SEAM && signed[7] > SEAM + TIB);
     let map = late.run(|it| Map::<u64, u64>::create(it, 1000)).unwrap();
     space.run(|it| (0..500).try_for_each(|key| map.insert(it, &key, &key).map(drop))).unwrap();
     let across = space.run(|it| it.write(Addr(SEAM.0 - 8), &[1; 16]));
@@ -92,7 +97,7 @@ fn a_small_space_grows_in_steps_and_stays_one_piece_but_never_shrinks() {
     for mib in [17, 100, 8192] {
         succeeds(folder, &format!("grow --cluster cluster.toml --space {mib}MiB"));
         let blocks = [64, 5000, mib << 19].map(|len| space.run(|it| signed_block(it, len)).unwrap());
-        assert_eq!(walk(&space).len(), 3);
+        assert_eq!(space.run_read_only(|it| it.allocations()).unwrap().len(), 3);
         space.run(|it| blocks.iter().try_for_each(|&block| it.free(block))).unwrap();
         space.run(|it| it.alloc(mib as usize * (1 << 20), Addr(0)).and_then(|all| it.free(all))).unwrap();
     }

@@ -82,9 +82,7 @@ impl Border {
     /// The offset that a word points to, if it could be an address in the space.
     #[inline]
     pub fn pointee(self, word: u64) -> Option<u64> {
-        word.checked_sub(SPACE_BASE)
-            .filter(|&distance| distance < MAX_SPACE_BYTES)
-            .map(|it| self.offset_at(it))
+        pointee(word).map(|distance| self.offset_at(distance))
     }
 }
 
@@ -101,6 +99,12 @@ pub const fn distance_of(offset: u64) -> u64 {
 pub type PageNo = u64;
 /// A set of one page's 64 lines: bit `i` is line `i`.
 pub type LineMask = u64;
+
+/// The distance that a word points to, if it could be an address in the space.
+#[inline]
+pub fn pointee(word: u64) -> Option<u64> {
+    word.checked_sub(SPACE_BASE).filter(|&distance| distance < MAX_SPACE_BYTES)
+}
 
 /// Runs are dealt to the slots in turn. Only the view says which home has the slot.
 #[inline]

@@ -3,7 +3,7 @@
 use holdfast_checker::Op;
 use holdfast_client::executor::{Geometry, Workspace};
 use holdfast_client::{Failure, Try};
-use holdfast_wire::space::{Border, Extent, LINE_BYTES, PAGE_BYTES, PageNo, SPACE_BASE};
+use holdfast_wire::space::{Extent, LINE_BYTES, PAGE_BYTES, PageNo, SPACE_BASE, pointee};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -74,7 +74,7 @@ pub struct Pointers;
 
 impl Geometry for Pointers {
     fn offset_of(&self, word: u64) -> Option<u64> {
-        let offset = Border::High.pointee(word)?;
+        let offset = pointee(word)?;
         Scribble::pages().any(|page| page == offset / PAGE_BYTES as u64).then_some(offset)
     }
 

@@ -9,7 +9,7 @@ use super::plain::PlainTry;
 use super::{Cluster, MIB};
 use crate::block_on;
 use crate::heap::allocator::{alignment, rounded};
-use crate::heap::books::PAGE;
+use crate::heap::books::{Books, PAGE};
 use crate::heap::memory::Memory;
 use crate::heap::roots::{self, RootValue};
 use crate::heap::survey;
@@ -58,9 +58,11 @@ fn holder(live: &Live, offset: u64) -> Option<std::ops::Range<u64>> {
     live.range(..=offset).next_back().map(|(&start, &end)| start..end).filter(|block| block.contains(&offset))
 }
 
-fn has_gap(live: &Live, space_bytes: u64, len: u64) -> bool {
-    let ends = [&0].into_iter().chain(live.values());
-    ends.zip(live.keys().chain([&space_bytes]))
+fn has_gap(live: &Live, books: Books, len: u64) -> bool {
+    let (mut taken, hole) = (live.clone(), books.hole());
+    taken.insert(hole.start, hole.end);
+    let ends = [&0].into_iter().chain(taken.values());
+    ends.zip(taken.keys().chain([&books.bytes]))
         .any(|(from, &to)| from.next_multiple_of(alignment(len)) + len <= to)
 }
 
@@ -71,9 +73,12 @@ proptest! {
     fn behaves_like_a_map_of_blocks(
         space in prop::sample::select(vec![RUN_BYTES, 3 * RUN_BYTES, MIB, 5 * MIB, 100 * MIB, 9000 * MIB, 2 << 40, MAX_SPACE_BYTES]),
         homes in prop::sample::select(vec![1u64, 2, 3, 12]),
+        grown_by in prop::sample::select(vec![1u64, 1, 3, 8, 40]),
         steps in prop::collection::vec(step(), 1..120),
     ) {
-        let cluster = Cluster::new(space, homes);
+        let founded = Cluster::new(space.div_ceil(grown_by), homes);
+        let cluster = Cluster { books: founded.books.grown_to(space), ..founded };
+        let books = cluster.books;
         let mut process = cluster.process();
         let mut attempt = cluster.begin(&process);
         let (mut live, mut committed) = (Live::new(), Live::new());
@@ -83,10 +88,10 @@ proptest! {
                     let asked = random % (1 << bits.min(space.ilog2() + 1));
                     let len = rounded(asked).unwrap();
                     let Some(start) = attempt.alloc(asked, pick(&live, random).filter(|_| near)) else {
-                        prop_assert!(!has_gap(&live, space, len), "refused {len} though there is room");
+                        prop_assert!(!has_gap(&live, books, len), "refused {len} though there is room");
                         continue;
                     };
-                    prop_assert!(start % alignment(len) == 0 && start + len <= space);
+                    prop_assert!(start % alignment(len) == 0 && books.holds(&(start..start + len)));
                     prop_assert!(live.range(..start + len).next_back().is_none_or(|(_, &end)| end <= start));
                     live.insert(start, start + len);
                     if len < PAGE {
@@ -125,9 +130,9 @@ proptest! {
         prop_assert_eq!(cluster.blocks(), committed.iter().map(|(&start, &end)| start..end).collect::<Vec<_>>());
         cluster.run(&process, |attempt| committed.keys().for_each(|&start| assert!(attempt.free(start))));
         let store = cluster.store.borrow();
-        prop_assert!(store.pages.range(space / PAGE..).all(|(_, page)| page.iter().all(|&byte| byte == 0)));
+        prop_assert!(store.pages.iter().all(|(number, page)| books.covers(number * PAGE) || page.iter().all(|&byte| byte == 0)));
         drop(store);
-        prop_assert_eq!(cluster.begin(&process).alloc(space, None), Some(0));
+        prop_assert_eq!(cluster.begin(&process).alloc(books.hole().start, None), Some(0));
     }
 
     #[test]
