@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use holdfast::SPACE_BASE;
 use holdfast_admin::Holdup;
 use holdfast_wire::contention::{Contention, Decline, Event, Recent, Record, Span};
+use holdfast_wire::space::distance_of;
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT};
 use holdfast_wire::troubles::SectionName;
 use serde::Serialize;
@@ -308,7 +309,7 @@ fn with_busiest_line((object, lines): (Object, BTreeMap<u64, u64>)) -> Object {
     let total: u64 = lines.values().sum();
     let (line, count) = lines.into_iter().max_by_key(|it| it.1).unwrap_or_default();
     Object {
-        busiest_line: format!("{:#x}", SPACE_BASE + line),
+        busiest_line: format!("{:#x}", SPACE_BASE + distance_of(line)),
         busiest_percent: count * 100 / total.max(1),
         ..object
     }

@@ -9,6 +9,7 @@ use holdfast::layout::{Kind, Layout, TypeIndex};
 use holdfast::{Addr, PAGE_BYTES, SPACE_BASE, Section, Space};
 use holdfast_wire::contention::Span;
 use holdfast_wire::space::Border;
+use holdfast_wire::space::distance_of;
 
 use super::search;
 use crate::roots::{self, Root};
@@ -78,7 +79,7 @@ impl Blocks {
 
 /// One in each block that the span may touch.
 fn addresses_in(Span { offset, len }: Span) -> impl Iterator<Item = u64> {
-    let start = SPACE_BASE + offset;
+    let start = SPACE_BASE + distance_of(offset);
     (start - start % BLOCK_ALIGN..start + len).step_by(BLOCK_ALIGN as usize)
 }
 
@@ -94,7 +95,7 @@ pub struct Place {
 #[derive(Default)]
 pub struct Objects {
     /// Where the heap's books begin.
-    border: u64,
+    border: Border,
     roots: Vec<Root>,
     blocks: Blocks,
 }
@@ -105,13 +106,15 @@ impl Objects {
         let (roots, blocks) = roots::with_list(space, |section, roots| {
             let (mut blocks, deadline) = (Blocks::default(), Instant::now() + patience);
             for &span in spans.iter().take_while(|_| Instant::now() < deadline) {
-                if span.offset.saturating_add(span.len) <= space.len_bytes() {
+                if !border.is_of_books(span.offset)
+                    && distance_of(span.offset).saturating_add(span.len) <= space.len_bytes()
+                {
                     blocks.look_up(section, span)?;
                 }
             }
             Ok((roots, blocks))
         })?;
-        let mut objects = Objects { border: border.offset(), roots, blocks };
+        let mut objects = Objects { border, roots, blocks };
         search::from_roots(space, &objects.roots, &mut objects.blocks, Instant::now() + patience)?;
         objects.guess_by_size();
         Ok(objects)
@@ -159,7 +162,7 @@ impl Objects {
             fields: String::new(),
             block: None,
         };
-        if span.offset >= self.border {
+        if self.border.is_of_books(span.offset) {
             return nowhere(BOOKS);
         }
         let Some(start) = addresses_in(span).find_map(|addr| self.blocks.start_of(addr)) else {
@@ -167,7 +170,7 @@ impl Objects {
         };
         let Block { len, owner } = &self.blocks.0[&start];
         let owner = owner.as_ref().expect("every block has been named or guessed");
-        let addr = SPACE_BASE + span.offset;
+        let addr = SPACE_BASE + distance_of(span.offset);
         let bytes = addr.max(start)..(addr + span.len).min(start + len);
         let mut fields = Vec::new();
         if let Some(Elements { root, of, addr }) = owner.elements.filter(|it| it.addr < bytes.end) {

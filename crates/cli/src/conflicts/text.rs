@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use holdfast::SPACE_BASE;
 use holdfast_wire::contention::Decline;
+use holdfast_wire::space::distance_of;
 
 use super::causes::{Cause, Declined, Object, Report, Section, Winner};
 use super::objects::BOOKS;
@@ -66,7 +67,7 @@ impl Display for Report {
         if !self.holdups.is_empty() {
             writeln!(f, "\nThreads that others have waited for, latest first")?;
             for holdup in self.holdups.iter().take(CAUSES_SHOWN) {
-                writeln!(f, "  {:#x}  {holdup}", SPACE_BASE + holdup.seen.offset)?;
+                writeln!(f, "  {:#x}  {holdup}", SPACE_BASE + distance_of(holdup.seen.offset))?;
             }
             writeln!(f, "{FIND_THE_THREAD}")?;
         }
