@@ -31,3 +31,6 @@ A single-file backup goes by addresses, and walks the books as if the space had 
 
 ## What `init` prints
 The figures come from the node's own rules for room, for small blocks, whose entries add an eighth. A machine's nodes share its memory evenly by default, so a gateway counts as much as a node with data.
+
+They were checked on three nodes with a space of 512 MiB, given just the lesser figures, once each on a crowded machine. With 1.2 GiB and disks of 1.6, it filled with blocks of 1 KiB and the nodes peaked at 790 MiB.
+With 565 MiB and cold pages, it filled with blocks of 16 bytes to 8 KiB while a node was killed every 4 s. In both runs every page came back once all was freed. No larger space was tried.

@@ -9,6 +9,7 @@ mod dropped;
 mod faults;
 mod files;
 mod forks;
+mod freeing;
 mod going_back;
 mod loads;
 mod memory;
