@@ -228,7 +228,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         // It may have grown.
         space_bytes = operator.look().map_or(space_bytes, |(_, status)| status.space_bytes);
     }
-    let restore = backup.fit(&file.layout, space_bytes).with_context(cannot_restore)?;
+    let restore = backup.fit_grown(&file.layout, space_bytes).with_context(cannot_restore)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
     restore.check_level(&turn).with_context(cannot_restore)?;

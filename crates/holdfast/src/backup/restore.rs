@@ -93,8 +93,13 @@ impl Backup {
         self.data_end
     }
 
-    /// Prepares a restore into a cluster of this layout and present size, or says why it would not fit. It writes nothing.
-    pub fn fit(mut self, layout: &Layout, space_bytes: u64) -> Result<Restore, BackupError> {
+    /// Prepares a restore into a cluster of this layout, or says why it would not fit. It writes nothing.
+    pub fn fit(self, layout: &Layout) -> Result<Restore, BackupError> {
+        self.fit_grown(layout, layout.space_bytes)
+    }
+
+    /// The same, for one whose space has grown to this size.
+    pub fn fit_grown(mut self, layout: &Layout, space_bytes: u64) -> Result<Restore, BackupError> {
         if self.crosses_seam && layout.border() == Border::Low && self.space_bytes() <= space_bytes {
             return Err(BackupError::AcrossSeam);
         } else if self.space_bytes() > space_bytes {
@@ -262,12 +267,7 @@ mod tests {
             writer.pages(pass, [page].into_iter()).unwrap();
         }
         writer.end(&Roots::new()).unwrap();
-        let restore = || {
-            Backup::check(&path, &|_, _| {})
-                .unwrap()
-                .fit(cluster.layout(), cluster.layout().space_bytes)
-                .unwrap()
-        };
+        let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore().write(&turn, &|_, _| {}).unwrap();
 
@@ -290,10 +290,7 @@ mod tests {
         let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
         writer.pages(0, pages).unwrap();
         writer.end(&Roots::new()).unwrap();
-        let restore = Backup::check(&path, &|_, _| {})
-            .unwrap()
-            .fit(cluster.layout(), cluster.layout().space_bytes)
-            .unwrap();
+        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         let (reported, under_way, most) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
         let link = std::sync::Mutex::new(());
@@ -356,10 +353,7 @@ mod tests {
         }
         writer.pages(4, [(Lines { page: 0, mask: 2 }, &[2; 64][..])].into_iter()).unwrap();
         writer.end(&Roots::new()).unwrap();
-        let restore = Backup::check(&path, &|_, _| {})
-            .unwrap()
-            .fit(cluster.layout(), cluster.layout().space_bytes)
-            .unwrap();
+        let restore = Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
         restore.write(&turn, &|_, _| {}).unwrap();
 
@@ -386,7 +380,7 @@ mod tests {
         let backup = Backup::check(&path, &|_, _| {}).unwrap();
         let is_salvaged = backup.summary().is_salvaged;
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        backup.fit(cluster.layout(), cluster.layout().space_bytes).unwrap().write(&turn, &|_, _| {}).unwrap();
+        backup.fit(cluster.layout()).unwrap().write(&turn, &|_, _| {}).unwrap();
         let blocks = turn.space.run_read_only(|section| section.allocations()).unwrap();
         assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.len)), [10 * run, 16]);
         assert!(is_salvaged);

@@ -49,7 +49,7 @@ impl Point {
         if needed_bytes > space_bytes {
             return Err(BackupError::TooLarge(needed_bytes));
         }
-        Ok(Restore { point: self, books: Some(books.fit(layout, space_bytes)?) })
+        Ok(Restore { point: self, books: Some(books.fit_grown(layout, space_bytes)?) })
     }
 
     fn jobs(&self, task: Task) -> impl Iterator<Item = Job> {
