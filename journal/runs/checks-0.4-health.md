@@ -56,3 +56,17 @@ So the miss above takes crowded cores. There it is not explained, and was not ru
 `programs_go_round_a_closed_port` and `the_promises_hold_through_the_operators_mistakes` missed the 2 s by up to 0.17 s in one full run of two. Both missed it within the same few seconds, on six cores of their own.
 The first made 3,990 sections in its second fault there. Alone it made 24,000, and the slowest took 0.3 s, as with 0.3.0. So the other steps took most of its time; we did not find how. The timed tests now run last, and alone.
 Nothing in them has changed. We have not ruled out that 0.3.0 bears such crowding better.
+
+## The late leader on crowded cores, traced
+This section is by the model that wrote [the fixes](../decisions/one-verdict.md#crowded-machines). Three clusters ran at the same time on four cores, beside eight busy loops, once each. The fixed one was a quicker, less optimized build.
+
+    holdfast chaos --faults late-leader,disk-hiccup,late-leader,pause-root,late-leader,late-leader,disk-hiccup,late-leader,late-leader --threads 8 --computes 3 --ballast-mib 16 --seed 2
+
+| | until the late node led nothing, in s | the slowest section |
+|---|---|---|
+| 0.3.0 | 0.78, 0.73, 0.70, 0.92, 0.77, 0.83 | 1.05 s |
+| `1b1e4761` | 0.83, 1.29, 8.88, 0.86, over 10, 1.00 | 6.77 s |
+| with the fixes | 0.85, 1.07, 0.77, 0.99, 0.85, 0.80 | 1.72 s |
+
+`late-packets` after `narrow-leader` failed again on `1b1e4761`. The narrow node heard its accusers only now and then, so one limp came in four spells, and those counted as a relapse. It rested for 25 s, and the root preferred other leaders meanwhile.
+So chaos took the cluster for settled, and the homes went back during the next fault. Spells with no work between them are now one limp (`the_spells_of_one_limp_are_no_relapses`), and the same run passed.

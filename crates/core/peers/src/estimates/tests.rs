@@ -140,6 +140,26 @@ fn a_node_is_not_blamed_by_peers_that_have_queues_of_their_own() {
     assert_eq!(limpers(600), [2]);
 }
 
+/// As measured where a dozen processes share each core: most trips wait 7 or 8 ms for one.
+#[test]
+fn a_late_link_is_blamed_by_peers_whose_trips_vary_by_their_waits_for_a_core() {
+    let limpers = |slow_ms: fn(usize) -> u32| {
+        let mut mesh = Mesh::new();
+        for beat in 0..22 {
+            mesh.nodes
+                .iter_mut()
+                .for_each(|it| it.note_core_use(CoreUse { wanted: 70, got: 6, round_ms: 1 }));
+            mesh.run(
+                100,
+                |from, _| if from == 2 && beat >= 15 { slow_ms(beat) } else { [1, 7, 8][beat % 3] },
+            );
+        }
+        mesh.limpers()
+    };
+    assert_eq!(limpers(|_| 120), [2]);
+    assert_eq!(limpers(|beat| [120, 20][beat % 2]), [0; 0]);
+}
+
 #[test]
 fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
     assert_eq!(estimates().timeout(1), 500 * MS);
