@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use holdfast::backup::Backup;
+use holdfast::backup::folder::Point;
 use holdfast_admin::Surveyor;
 use holdfast_admin::local::{self, PORTS_PER_NODE, cluster_file_in};
 use holdfast_transport::ClusterFile;
@@ -230,9 +232,14 @@ fn found<'a>(
     if let Some(backup) = backup {
         fs::metadata(backup).with_context(|| format!("cannot read the backup {}", backup.display()))?;
     }
+    // The last cluster may have grown beyond what its file says.
+    let saved_bytes =
+        backup.filter(|_| last.is_some() && args.shape.space.is_none()).and_then(space_bytes_of);
+    let last =
+        last.map(|it| Layout { space_bytes: it.space_bytes.max(saved_bytes.unwrap_or(0)), ..it.clone() });
     let mut machines = site.machines();
     loop {
-        let file = ClusterFile::create(lay_out(args, site, &machines, last)?)?;
+        let file = ClusterFile::create(lay_out(args, site, &machines, last.as_ref())?)?;
         let file = if args.shape.trust_disks { file.trusting_disks() } else { file };
         let private = fs::Permissions::from_mode(0o700);
         let folder =
@@ -280,6 +287,14 @@ fn fill(
     let mut words = vec!["restore".as_ref(), "--from".as_ref(), backup.as_os_str()];
     words.extend(accept_loss.then_some(OsStr::new("--accept-loss")));
     cluster.command(&words, stop)
+}
+
+/// None if the backup is damaged, which its restore then says.
+fn space_bytes_of(backup: &Path) -> Option<u64> {
+    match backup.is_dir() {
+        true => Point::open(backup, None).ok().map(|it| it.space_bytes()),
+        false => Backup::check(backup, &|_, _| {}).ok().map(|it| it.space_bytes()),
+    }
 }
 
 fn lay_out(args: &Args, site: &Site, machines: &[String], last: Option<&Layout>) -> anyhow::Result<Layout> {

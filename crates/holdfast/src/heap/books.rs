@@ -70,6 +70,7 @@ impl Node {
 }
 
 impl Books {
+    #[inline]
     pub fn new(shelves: Shelves, space_bytes: u64) -> Books {
         let last = (space_bytes / RUN_BYTES * RUN_BYTES).checked_sub(1);
         Books { bytes: last.map_or(0, |last| shelves.border.offset_at(last) + 1), shelves }

@@ -286,3 +286,13 @@ fn a_signal_stops_the_program_and_saves_the_space() {
     assert_eq!(fs::read_dir(folder.join("disks")).unwrap().count(), 0, "the former cluster is deleted");
     assert!(!folder.join("state/run-1.backup").exists());
 }
+
+#[test]
+fn a_new_cluster_is_large_enough_for_what_the_last_had_grown_to() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut run, file) = start(folder.path(), "--space 64MiB");
+    succeeds(folder.path(), "grow --space 1GiB --cluster state/cluster.toml");
+    count(&Space::attach(file).unwrap(), 1);
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!(count_in_run(folder.path(), "--replicas 1", 1), 2);
+}
