@@ -15,6 +15,8 @@ use crate::lock::lock;
 static RESERVED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// So many are mapped, which is more while a growth may yet be called off.
 static MAPPED_BYTES: Mutex<u64> = Mutex::new(0);
+/// The size that a space has last grown to. A program that asked for the size just before must reserve this much too.
+static GROWN_BYTES: AtomicU64 = AtomicU64::new(0);
 
 fn place_of(range: &Range<u64>) -> (*mut libc::c_void, usize) {
     (
@@ -50,6 +52,7 @@ fn map_up_to(bytes: u64, mapped_bytes: &mut u64) -> io::Result<()> {
 /// For plain pointers: maps so many of the space's addresses, but for those that are already. Later growths extend that.
 pub fn reserve_addresses(bytes: u64) -> io::Result<()> {
     let mut mapped_bytes = lock(&MAPPED_BYTES);
+    let bytes = bytes.max(GROWN_BYTES.load(Acquire));
     map_up_to(bytes, &mut mapped_bytes)?;
     RESERVED_BYTES.fetch_max(bytes, Release);
     Ok(())
@@ -64,6 +67,7 @@ pub fn reserved_addresses() -> Option<u64> {
 /// See [`holdfast_client::Reserve`].
 pub(crate) fn follow(new: Range<u64>) -> Reserved {
     let mut mapped_bytes = lock(&MAPPED_BYTES);
+    GROWN_BYTES.store(new.start, Release);
     let Some(reserved_bytes) = reserved_addresses() else { return probe(&new) };
     if map_up_to(new.start, &mut mapped_bytes).is_err() {
         return Reserved::NotTheSpace;
