@@ -3,7 +3,7 @@ status: limit
 kind: earlier-data
 summary: Pages whose small blocks were all freed under release 0.3.0 or earlier keep their room. Nothing tells them from data that a program has placed by hand.
 workaround: Allocate and free there again. One block over the range frees it all.
-tests: [`a_page_goes_with_its_last_block_and_so_do_the_books_but_data_placed_by_hand_stays`](../../testing/sim/tests/suite/reclaim.rs)
+tests: [`a_page_that_an_earlier_release_has_emptied_goes_too`](../../testing/sim/tests/suite/reclaim.rs)
 ---
 # old-leftovers-stay: what earlier releases freed is not reclaimed
 

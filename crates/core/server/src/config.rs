@@ -13,6 +13,8 @@ use holdfast_wire::time::Now;
 pub(crate) const AGE_STEP: Duration = Duration::from_secs(600);
 
 const USUAL_BUDGET_BYTES: usize = 256 << 20;
+/// What a page counts for at least, so that a full node has memory for dirt of a seventh of its data.
+pub(crate) const LEAST_PAGE_BYTES: u64 = holdfast_wire::space::PAGE_BYTES as u64 / 4;
 
 /// What a node is told at its start. [`Config::new`] has the values for production; tests shrink them to reach rare paths.
 #[derive(Clone, Debug)]
@@ -85,11 +87,8 @@ pub struct Config {
 impl Config {
     /// The memory limit under which a node with the usual budget takes so many pages that lie close together.
     pub fn limit_for(pages: u64, may_be_cold: bool) -> u64 {
-        let page_bytes = if may_be_cold {
-            crate::node::LEAST_PAGE_BYTES
-        } else {
-            holdfast_replication::host::PAGE_MEMORY_BYTES
-        };
+        let page_bytes =
+            if may_be_cold { LEAST_PAGE_BYTES } else { holdfast_replication::host::PAGE_MEMORY_BYTES };
         USUAL_BUDGET_BYTES as u64 + pages * page_bytes
     }
 

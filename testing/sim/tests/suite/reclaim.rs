@@ -189,6 +189,19 @@ fn a_slot_that_moves_just_after_a_free_leaves_no_page_behind() {
     await_pages(&mut world, 0);
 }
 
+/// The pages arrive as such a release's checkpoint has them: one block is live, and the page of another has no entries.
+#[test]
+fn a_page_that_an_earlier_release_has_emptied_goes_too() {
+    let (mut world, a, _) = stage();
+    let [live, _, freed, _] = blocks_of(2);
+    let entry = Heap::of(&world).entry(live);
+    [live, freed].into_iter().for_each(|block| write(&mut world, a, block, block));
+    let body =
+        async move |it: &mut Try<Program>| it.write(entry, &[&[1; 8][..], &[0; PAGE_BYTES - 8]].concat());
+    assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+    holdfast_known::known_issue("old-leftovers-stay", "9, not 6", || await_pages(&mut world, 2));
+}
+
 /// Allocates, frees and checks until it is told to stop. Its pauses let pages go in between.
 async fn churn(program: Program, heap: Heap, seed: u64, goes_on: Rc<Cell<bool>>) {
     let mut rng = SmallRng::seed_from_u64(seed);

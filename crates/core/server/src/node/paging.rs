@@ -10,7 +10,6 @@ use holdfast_wire::ids::{GroupId, HomeId};
 use holdfast_wire::space::{PageNo, page_at};
 
 pub(super) use self::gauge::DiskGauge;
-pub use self::shares::LEAST_PAGE_BYTES;
 pub(super) use self::shares::may_page;
 use self::shares::{Store, exceeds_warm_limit, share_memory};
 pub(super) use self::start::Start;

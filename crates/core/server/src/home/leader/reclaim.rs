@@ -11,7 +11,6 @@
 //! A page is left alone for one pass, so that those which the heap keeps filling and emptying cost no conflicts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_pages::{PageStore, Pending};
 use holdfast_planted::{Bug, planted};
@@ -22,6 +21,7 @@ use holdfast_wire::ops::{Op, OpsBuilder, are_zeroes};
 use holdfast_wire::shelves::Shelves;
 use holdfast_wire::space::{Extent, LineMask, Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::Leader;
 use crate::home::command::Yes;
@@ -35,7 +35,6 @@ use crate::host::Host;
 pub const OWN_EPOCH: Epoch = 0;
 
 const PAGE: u64 = PAGE_BYTES as u64;
-const BETWEEN_PASSES: Duration = Duration::from_millis(500);
 const PAGES_PER_TICK: usize = 2048;
 /// So many ticks it waits for cold pages of the books, before it leaves their data to the next pass.
 const MOST_WAITS: u32 = 8;
@@ -118,7 +117,7 @@ impl Leader {
         }
         it.next_page = pages.get(PAGES_PER_TICK - 1).map(|last| last + 1);
         if it.next_page.is_none() {
-            it.next_pass_at = cx.clock.now + BETWEEN_PASSES;
+            it.next_pass_at = cx.clock.now + CHORE_INTERVAL / 2;
             it.covered_count = it.urgent_at.take().unwrap_or(it.covered_count);
         }
     }

@@ -9,14 +9,13 @@ use holdfast_wire::ids::GroupId;
 use holdfast_wire::levels::Level;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
 
+use crate::config::LEAST_PAGE_BYTES;
 use crate::host::Host;
 
 const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 /// A page's record, in a map that is half empty.
 const RECORD_BYTES: u64 = 128;
 const LINE_MEMORY_BYTES: u64 = (PAGE_MEMORY_BYTES - RECORD_BYTES) / LINES_PER_PAGE;
-/// What a page counts for at least, so that a full node has memory for dirt of a seventh of its data.
-pub const LEAST_PAGE_BYTES: u64 = PAGE_BYTES as u64 / 4;
 /// For the sake of the leaders' cache, a follower folds once this fraction of its data is dirt. So a fold writes five bytes for each.
 const FOLDED_DIRT_ONE_IN: u64 = 5;
 
