@@ -2,7 +2,7 @@
 
 import time
 
-LINKED_WORKLOADS = ["trees", "queues", "orders", "timers"]
+LINKED_WORKLOADS = ["trees", "queues", "orders", "timers", "accounts"]
 EXECUTOR_THREAD = "holdfast-calls"
 SAMPLE_S = 0.5
 

@@ -1,7 +1,7 @@
 # Builds the workloads against the Holdfast that pkg-config finds. `bench/linked/build` installs one, and comes here.
 
 OUT ?= .
-PROGRAMS ?= trees queues orders timers
+PROGRAMS ?= trees queues orders timers accounts
 CXXFLAGS ?= -O2 -g -Wall -Wextra
 HEADERS := $(wildcard *.hpp harness/*.hpp) $(shell find "$$(pkg-config --variable=prefix holdfast)/include" -name 'holdfast*.h*')
 HARNESS := $(patsubst harness/%.cpp,$(OUT)/objects/%.o,$(wildcard harness/*.cpp))

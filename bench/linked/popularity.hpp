@@ -1,4 +1,4 @@
-// Draws ranks by Zipf's law, with the exponent at which the most popular 5% take 60% of the draws.
+// Draws ranks by Zipf's law, by default with the exponent at which the most popular 5% take 60% of the draws.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,8 @@ namespace bench {
 
 class Popularity {
  public:
+  Popularity(u64 ranks, double exponent) : weight_up_to_(ranks) { weigh(exponent); }
+
   explicit Popularity(u64 ranks) : weight_up_to_(ranks) {
     const u64 popular = std::max<u64>(1, std::llround(POPULAR_FRACTION * ranks));
     double too_flat = 0, too_steep = 4;

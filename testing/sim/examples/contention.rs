@@ -4,18 +4,18 @@
 //!
 //!     cargo run --profile sim -p holdfast-sim --example contention -- queues --threads 4000
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use clap::Parser;
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::Program;
+use holdfast_sim::world::{Costs, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::Peer;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const MACHINES: u32 = 16;
 const RECORD_BYTES: usize = 256;
 /// A queue's head is at the start of a run, and this many entries follow it, each on a page of its own.
 const ENTRIES: u64 = 15;
@@ -29,11 +29,16 @@ enum Workload {
     Queues,
     /// Rewrite a record on each of 3 to 20 pages
     Rewrite,
+    /// Count up a few keys, which are read one by one
+    Keys,
 }
 
 #[derive(Clone, Copy, Parser)]
 struct Args {
     workload: Workload,
+    /// Each has a node, and leads one home
+    #[arg(long, default_value_t = 16)]
+    machines: u32,
     #[arg(long, default_value_t = 16)]
     processes: usize,
     #[arg(long, default_value_t = 2000)]
@@ -47,6 +52,26 @@ struct Args {
     /// The exponent of their popularity
     #[arg(long, default_value_t = 0.9)]
     zipf: f64,
+    /// Of `keys`: how many a section reads
+    #[arg(long, default_value_t = 2)]
+    picks: usize,
+    /// Of `keys`: how many of those it only reads
+    #[arg(long, default_value_t = 0)]
+    unwritten: usize,
+    /// Of `keys`: the distance between two
+    #[arg(long, default_value_t = RUN_BYTES)]
+    stride: u64,
+    /// Of `keys`: a section begins by fetching them all
+    #[arg(long)]
+    prefetch: bool,
+    /// An open loop: sections offered a second. Their latency counts from when a thread is free.
+    #[arg(long)]
+    rate: Option<u64>,
+    /// What each kilobyte costs a node's or a program's core
+    #[arg(long, default_value_t = 0)]
+    kilobyte_us: Micros,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     /// One way, and for a flush. Each takes up to twice as long.
     #[arg(long, default_value_t = 500)]
     latency_us: Micros,
@@ -121,19 +146,39 @@ async fn rewrite(attempt: &mut Try<Program>, records: &[(u64, usize)]) -> Result
     Ok(())
 }
 
+async fn count_up(attempt: &mut Try<Program>, keys: &[u64], args: &Args) -> Result<(), Failure> {
+    let words = Vec::from_iter(keys.iter().map(|key| (RECORDS_AT + key * args.stride, 8)));
+    if args.prefetch {
+        attempt.prefetch(&words).await?;
+    }
+    for (nth, &(at, _)) in words.iter().enumerate() {
+        match nth < args.unwritten {
+            true => attempt.read(at, &mut [0; 8]).await?,
+            false => _ = bump(attempt, at).await?,
+        }
+    }
+    Ok(())
+}
+
 async fn run_thread(
     program: Program,
     args: Args,
     keys: Option<Rc<Popularity>>,
     mut rng: SmallRng,
+    arrivals: Rc<Cell<Micros>>,
     tally: Rc<RefCell<Tally>>,
 ) {
     load::join(&program).await;
     program.sleep(rng.random_range(0..50 * MILLI)).await;
     loop {
+        if let Some(rate) = args.rate {
+            let due_at = arrivals.replace(arrivals.get() + SECOND / rate);
+            program.sleep(due_at.saturating_sub(program.true_time())).await;
+        }
         let count = match args.workload {
             Workload::Queues => 1 + usize::from(rng.random_ratio(1, 5)),
             Workload::Rewrite => rng.random_range(3..=20),
+            Workload::Keys => args.picks,
         };
         let drawn: Vec<u64> =
             keys.iter().flat_map(|keys| vec![keys; count]).map(|keys| keys.draw(&mut rng)).collect();
@@ -149,6 +194,7 @@ async fn run_thread(
                 _ if keys.is_none() => bump(&mut attempt, RECORDS_AT - RUN_BYTES).await.map(drop),
                 Workload::Queues => dispatch(&mut attempt, &drawn).await,
                 Workload::Rewrite => rewrite(&mut attempt, &records).await,
+                Workload::Keys => count_up(&mut attempt, &drawn, &args).await,
             };
             tally.borrow_mut().tries += 1;
             match if result.is_ok() { attempt.commit().await } else { result } {
@@ -191,24 +237,31 @@ fn report(name: &str, tally: Tally, duration: Micros) {
 
 fn main() {
     let args = Args::parse();
-    let mut setup = Setup::new(MACHINES, MACHINES, 3);
+    let mut setup = Setup::new(args.machines, args.machines, 3);
     setup.storage = holdfast_storage::Config { log_limit_bytes: Some(1 << 30), ..setup.storage };
     let mut world = World::new(
         Setup { latency: args.latency_us, disk_latency: args.latency_us, ceiling_step: 1 << 20, ..setup },
-        1,
+        args.seed,
     );
     world.oracle = None;
     assert!(world.run_until(20 * SECOND, World::is_whole));
     let peers: Vec<_> = (0..args.processes).map(|_| world.attach()).collect();
+    if args.kilobyte_us > 0 {
+        let costs = Costs { per_packet: args.kilobyte_us / 4, per_kilobyte: args.kilobyte_us };
+        for process in world.nodes().map(Peer::Node).chain(peers.clone()) {
+            world.share_core(&[process], costs);
+        }
+    }
+    let arrivals = Rc::new(Cell::new(world.now()));
     let popularity = Rc::new(Popularity::new(args.keys, args.zipf));
     let [workers, fighters] = [(); 2].map(|()| Rc::new(RefCell::new(Tally::default())));
     for thread in 0..args.threads + args.fighters {
         let is_worker = thread < args.threads;
         let keys = is_worker.then(|| popularity.clone());
         let tally = if is_worker { workers.clone() } else { fighters.clone() };
-        let rng = SmallRng::from_rng(&mut world.rng);
+        let (rng, arrivals) = (SmallRng::from_rng(&mut world.rng), arrivals.clone());
         world.spawn(peers[thread % peers.len()], async move |program| {
-            run_thread(program, args, keys, rng, tally).await
+            run_thread(program, args, keys, rng, arrivals, tally).await
         });
     }
     world.run_for(args.ms * MILLI / 3);
