@@ -1,9 +1,5 @@
 ---
-status: open
-kind: slow
-summary: A read-only section that is begun by hand, as by `hf_begin` or Python's `with space.snapshot()`, waits for a round trip at each `Array` whose last line it lacks, even after a prefetch. So does any read-only section's retry. In 0.3.0 a prefetch of the same index of each spared those waits.
-workaround: Use `run_read_only` or `hf_run`, or keep many rows in one `Array`.
-tests: [`a_read_only_try_that_is_run_by_hand_shares_its_round_trips_among_arrays`](../../crates/holdfast/tests/sections/cache.rs)
+status: fixed
 ---
 # many-arrays-crawl: a section waits for a round trip at each array
 
@@ -26,10 +22,12 @@ A wrong guess changes no answer. It costs one more read for each range, and the 
 
 **What stayed.** A prefetch of another index in each array does not show where the arrays begin. C++'s `Array::at` and Python ask before they know any address, so there is no prefetch to go by. In Rust it takes elements that are zero.
 
-**Last fix.** With [serials](../decisions/serials.md) the guessing is gone. A read fetches the array's seal beside its elements. A read-only try that a loop runs, in any language, postpones its checks as a writing one does, since nothing is returned before its end.
+**Serials.** With [serials](../decisions/serials.md), a read fetches the array's seal beside its elements. A read-only try that a loop runs, in any language, postpones its checks as a writing one does, since nothing is returned before its end.
 Only its first try does so, so a long body that outlasts its snapshot cannot repeat for ever.
 
-**What is open.** A retry asks at once, and so does a section that is begun by hand, because nothing would check it later. A prefetch of elements does not show where their seals lie, so the cure is a prefetch that takes handles.
+**Last fix.** A retry asks at once, and so does a section that is begun by hand, because nothing would check it later. Serials had taken the guessing out, so these waited at each array, unlike in 0.3.0.
+They guess again, in two round trips: the heap's entries give each array's length, and so its seal. As in 0.3.0, that needs the same index in each array. A prefetch that takes handles would need no guess, but would not help programs that are already written.
 
 **Tests.** `cache::writes_to_many_arrays_share_their_round_trips` counts the round trips for 200 arrays, as does `so_do_read_only_reads_of_their_zeros`. `so_is_one_among_many_that_are_live` tries each ending on a destroyed one, and `a_try_may_destroy_many_arrays_but_each_only_once` their destruction.
 `a_commit_does_not_wait_out_its_timeout_for_each_array` pauses their first home. `cache::and_so_they_do_at_another_index_in_each` counts the last case.
+`a_read_only_try_that_is_run_by_hand_shares_its_round_trips_among_arrays` and `a_read_only_retry_shares_its_round_trips_among_arrays_of_any_length` count the last fix.

@@ -263,6 +263,7 @@ impl AsyncSection {
     /// A hint: fetches these ranges side by side, so that reading them waits no more.
     pub async fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         let offsets = self.offsets_of(ranges)?;
+        self.note_prefetch(&offsets);
         self.prefetch_at(&offsets).await
     }
 

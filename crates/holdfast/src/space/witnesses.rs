@@ -2,19 +2,20 @@
 //!
 //! One line decides that, its *witness*. A read fetches the witness along with its elements. A write reads nothing else, and nor
 //! does a read of what was prefetched. So a try waits for only its first few such witnesses, and fetches the rest together before
-//! anything that it did is believed.
+//! anything that it did is believed. A read-only try that has no such end guesses the next witnesses from what it has prefetched.
 
 use std::collections::BTreeSet;
 
 use super::OneCall;
 use crate::heap::books::{self, Era, HEADER_BYTES};
-use crate::heap::memory::len_of;
+use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result};
 
 const PROMPT_WITNESSES: u8 = 8;
 /// How many of the others share a round trip, and a timeout.
 const WITNESSES_PER_STEP: usize = 1024;
+const MAX_HINTS: usize = 1 << 18;
 
 /// What shows that a collection has not been destroyed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +46,10 @@ pub(super) struct Witnesses {
     prompt: u8,
     /// The try has neither allocated nor freed since it used these, so they will say what they would have said then.
     postponed: BTreeSet<Witness>,
+    /// Where the ranges of wide prefetches began, in a read-only try that may not postpone. Most ask no witness, and never sort them.
+    prefetched: Vec<u64>,
+    /// Those of them that have been sorted, and have not yet served as a hint.
+    hints: BTreeSet<u64>,
 }
 
 impl Witnesses {
@@ -55,6 +60,16 @@ impl Witnesses {
     fn note(&mut self, witness: Witness) {
         self.recent.rotate_right(1);
         self.recent[0] = Some(witness);
+    }
+
+    /// Where the next arrays begin, if this one was prefetched, and they from the same place in each.
+    fn guess_arrays(&mut self, array: Bytes) -> Vec<u64> {
+        self.hints.extend(self.prefetched.drain(..));
+        let Some(&own) = self.hints.range(array.clone()).next() else { return Vec::new() };
+        let nearest = self.hints.range(own..).chain(self.hints.range(..own).rev());
+        let mut hints = Vec::from_iter(nearest.copied().take(WITNESSES_PER_STEP));
+        hints.retain(|hint| self.hints.remove(hint));
+        hints.iter().filter_map(|hint| hint.checked_sub(own - array.start)).collect()
     }
 }
 
@@ -120,7 +135,55 @@ impl AsyncSection {
             witnesses.prompt += 1;
         }
         self.prefetch_with(witness, ranges).await?;
-        self.ask_witness(witness).await
+        self.ask_witness(witness).await?;
+        // Only now, or a silent home of another array could use up this witness's time.
+        let start = offset_of(witness.collection);
+        let end = match witness.proof {
+            Proof::Seal { addr, .. } => offset_of(addr),
+            Proof::OldBlock { len } => start.saturating_add(len),
+        };
+        match &self.heap.witnesses.guess_arrays(start..end.max(start))[..] {
+            [] => Ok(()),
+            starts => Box::pin(self.foresee_witnesses(starts)).await,
+        }
+    }
+
+    /// The ranges are offsets and lengths.
+    pub(super) fn note_prefetch(&mut self, ranges: &[(u64, usize)]) {
+        if ranges.len() > PROMPT_WITNESSES.into() && self.is_read_only() && !self.may_postpone() {
+            let Witnesses { prefetched, hints, .. } = &mut self.heap.witnesses;
+            let room = MAX_HINTS - prefetched.len() - hints.len();
+            prefetched.extend(ranges.iter().take(room).map(|range| range.0));
+        }
+    }
+
+    /// Fetches the heap's entries for arrays that may start there, and then the ends of their blocks. A wrong guess changes no answer.
+    async fn foresee_witnesses(&mut self, starts: &[u64]) -> Result<()> {
+        let headers = Vec::from_iter(
+            starts.iter().filter_map(|&start| Some((start, survey::header_of(self.books(), start)?))),
+        );
+        self.foresee(headers.iter().map(|(_, header)| header.clone()).collect()).await?;
+        let end_of_block = |(start, header): &(u64, Bytes)| {
+            let entries = &mut [0; HEADER_BYTES][..HEADER_BYTES.min(len_of(header) as usize)];
+            let is_at_hand =
+                self.attempt.read_pinned(header.start, entries) || self.attempt.glance(header.start, entries);
+            let len =
+                books::block_len(entries).filter(|_| is_at_hand && Era::of(entries) == Some(Era::New))?;
+            // The heap rounds a large block up to whole pages.
+            let end = Some(start + len).filter(|&end| end <= self.space().len_bytes())?;
+            Some(end - len.min(books::PAGE)..end)
+        };
+        let ends = headers.iter().filter_map(end_of_block).collect();
+        self.foresee(ends).await
+    }
+
+    /// The try may never need these. So it waits only briefly for them, and only once in vain.
+    async fn foresee(&mut self, mut ranges: Vec<Bytes>) -> Result<()> {
+        ranges.retain(|range| self.attempt.is_reachable(range.start));
+        if !Memory::prefetch_unclaimed(self, &ranges).await? {
+            self.heap.witnesses.hints.clear();
+        }
+        Ok(())
     }
 
     /// Fetches the ranges and the witness side by side.

@@ -286,10 +286,25 @@ fn a_read_only_try_that_is_run_by_hand_shares_its_round_trips_among_arrays() {
     let mut section = space.begin_read_only().unwrap();
     section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.addr(), 1)))).unwrap();
     arrays.iter().for_each(|array| assert_eq!(array.get(&mut section, 0), Ok(0)));
-    let round_trips = section.footprint().round_trips;
-    holdfast_known::known_issue("many-arrays-crawl", "round trips for", || {
-        assert_shared_by_arrays(round_trips)
+    assert_shared_by_arrays(section.footprint().round_trips);
+}
+
+#[test]
+fn a_read_only_retry_shares_its_round_trips_among_arrays_of_any_length() {
+    let (_cluster, space, _) = many_arrays();
+    let create = |section: &mut Section| {
+        (0..ARRAYS as usize).map(|nth| Array::<u8>::create(section, 100 + nth * nth * 3)).collect()
+    };
+    let arrays: Vec<_> = space.run(create).unwrap();
+    let round_trips = space.run_read_only(|section| {
+        if section.tries() == 1 {
+            return Err(section.fail(Error::Conflict(None)));
+        }
+        section.prefetch(&Vec::from_iter(arrays.iter().map(|array| (array.at(7).unwrap().addr(), 1))))?;
+        arrays.iter().try_for_each(|array| array.get(section, 7).map(drop))?;
+        Ok(section.footprint().round_trips)
     });
+    assert_shared_by_arrays(round_trips.unwrap());
 }
 
 /// Nothing checks such a try when it ends.
