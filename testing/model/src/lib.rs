@@ -5,6 +5,7 @@
 //! | [`commit`] | a try has one outcome, whoever tells it | |
 //! | [`stamps`] | a believed stamp is above every time that was known when it was asked for | |
 //! | [`reads`] | spans are true, and tries fall in one serial order that respects real time | `commit`, `stamps` |
+//! | [`reservations`] | sections that wait for each other's lines need no timer to go on, and the oldest wins | |
 //! | [`pins`] | a read that left before its stamp is not stale, and holds no writer up for ever | `reads`, `stamps` |
 //! | [`cache`] | every cached page is true | `commit`, `stamps` |
 //! | [`lines`] | every cached line is true, and a process sees its own commits | `commit`, `stamps` |
@@ -43,6 +44,7 @@ pub mod pins;
 pub mod reads;
 pub mod recovery;
 pub mod replays;
+pub mod reservations;
 pub mod stamps;
 pub mod tenures;
 pub mod timelines;
