@@ -1,8 +1,9 @@
 //! The lines in which sections wait for contended memory, oldest first. All of this is advisory.
 //!
-//! A retry *claims* what it reads, and holds off younger sections until it commits or falls silent. A first
-//! try that runs into a lock or a claim takes a *turn*, which only makes later readers wait a moment, so that
-//! they do not all read the same bytes and all but one fail.
+//! A section has one *reservation* at a home: its places in line, with one age and one expiry. Its coordinator renews and releases it.
+//! A retry reserves all that it reads. Such a place is a *claim*, and refuses younger sections' prepares. A first try reserves only
+//! a line that it has to wait for. Such a place is a *turn*, and makes later readers wait, so that they do not all read the same
+//! bytes and all but one fail.
 //!
 //! A section that held one line while it waited long for another would make the first as slow as the second, and so on: a
 //! convoy. So a section that waits behind an older one is *queued*. It keeps its place in that line and gives up all
@@ -55,11 +56,10 @@ impl Place {
 }
 
 #[derive(Debug, Default)]
-struct Holder {
+struct Reservation {
     pages: SmallVec<[PageNo; 4]>,
-    /// Set once its coordinator renews and releases its places: it has a claim that is more than a turn, or has waited among others.
-    lapses_at: Option<Now>,
-    /// When it was granted the first of the claims that it has.
+    lapses_at: Now,
+    /// When it was granted the first of the places that it has.
     granted_at: Option<Now>,
     /// Its compute node, once that renews its places.
     peer: Option<Peer>,
@@ -94,19 +94,17 @@ impl Queue {
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// How long a turn lasts once it has come, since a try that writes nothing ends without a word. Adds and blind writes take no
-    /// turns, and could keep a line locked for ever, so they give way to a turn that has waited as long.
-    turn_lapse: Duration,
-    /// A claim's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
-    /// that has died since, and after a fault a section may meet several of those in a row. A turn whose coordinator will say
-    /// when the try ends lasts as long.
+    /// Adds and blind writes take no turns, and could keep a line locked for ever, so they give way to a read that has waited this long.
+    patience: Duration,
+    /// A reservation's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
+    /// that has died since, and after a fault a section may meet several of those in a row. A first try has no bound to add to this.
     unrenewed_lapse: Duration,
     /// At most [`CLAIM_LAPSE`].
     pub renewal_lasts: Duration,
     queues: FxHashMap<PageNo, Queue>,
-    /// Has every page with a turn or a waiter. Only those need a look at each tick: one section may have claimed a million others.
+    /// Has every page with a waiter. Only those need a look at each tick: one section may have claimed a million others.
     restless: FxHashSet<PageNo>,
-    holders: FxHashMap<Age, Holder>,
+    holders: FxHashMap<Age, Reservation>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
     disconnected: BTreeMap<Peer, Now>,
     /// Pages whose queue may be able to move.
@@ -118,7 +116,7 @@ pub struct Claims {
 impl Claims {
     pub fn new(timers: &Timers) -> Claims {
         Claims {
-            turn_lapse: timers.heartbeat,
+            patience: timers.heartbeat,
             unrenewed_lapse: timers.stall / 2,
             renewal_lasts: CLAIM_LAPSE,
             ..Claims::default()
@@ -190,11 +188,9 @@ impl Claims {
         self.overlapping(lines).any(|place| place.holds_up(age, claim))
     }
 
-    /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
-    /// A turn that has come counts only if its coordinator will say when it is over.
+    /// Whether a section that is older than `age` has a place at the lines. Without an age, whether any is in line.
     pub fn is_ahead_of(&self, lines: Lines, age: Option<Age>) -> bool {
-        let counts = |it: &Place| !it.is_turn() || it.waiter.is_some() || self.will_be_released(it.age);
-        self.overlapping(lines).any(|place| age.is_none_or(|age| place.age < age && counts(place)))
+        self.overlapping(lines).any(|place| age.is_none_or(|age| place.age < age))
     }
 
     /// Whether a prepare must give way to an older section.
@@ -206,9 +202,7 @@ impl Claims {
                 Claim::Exclusive => return true,
                 Claim::Shared if mode != Mode::Read => return true,
                 Claim::Shared | Claim::Never => {}
-                Claim::IfContended => {
-                    starving |= place.waiter.is_some() && now > place.since + self.turn_lapse
-                }
+                Claim::IfContended => starving |= place.waiter.is_some() && now > place.since + self.patience,
             }
         }
         starving && mode != Mode::Read && !has_waited()
@@ -223,14 +217,17 @@ impl Claims {
 
     /// Takes a place, or updates the one that the section has. With no waiter, the read is being answered.
     pub fn place(&mut self, lines: Lines, age: Age, claim: Claim, waiter: Option<Waiter>, now: Now) {
-        let holder = self.holders.entry(age).or_default();
-        if claim != Claim::IfContended {
-            holder.lapses_at.get_or_insert(now + self.unrenewed_lapse);
-        }
-        if claim == Claim::IfContended || waiter.is_some() {
+        let lapses_at = now + self.unrenewed_lapse;
+        let holder =
+            self.holders.entry(age).or_insert_with(|| Reservation { lapses_at, ..Reservation::default() });
+        if waiter.is_some() {
             self.restless.insert(lines.page);
-        } else {
-            holder.granted_at.get_or_insert(now);
+        } else if holder.granted_at.is_none() {
+            holder.granted_at = Some(now);
+            // The line must not stand still for the rest of a renewal, if that was the last.
+            if claim == Claim::IfContended {
+                holder.lapses_at = lapses_at;
+            }
         }
         let Queue { places: queue, moved_at, .. } = self.queues.entry(lines.page).or_default();
         let own = places_of(queue, age);
@@ -250,23 +247,10 @@ impl Claims {
         }
     }
 
-    /// Whether this read waits for the lines, and another section has a place there too.
-    pub fn is_among_others(&self, lines: Lines, age: Age, waiter: Waiter) -> bool {
-        self.is_in_line(lines, age, waiter) && self.overlapping(lines).any(|place| place.age != age)
-    }
-
-    /// The section's coordinator is being told to renew and release its places.
-    pub fn expect_renewal(&mut self, age: Age, peer: Peer, now: Now) {
-        if let Some(holder) = self.holders.get_mut(&age) {
-            holder.lapses_at.get_or_insert(now + self.unrenewed_lapse);
-            holder.peer = Some(peer);
-        }
-    }
-
     /// The waiter's section is queued for these lines. It keeps that place, and those of its other reads that still wait.
     pub fn queue(&mut self, lines: Lines, age: Age, claim: Claim, waiter: Waiter, now: Now) {
         self.place(lines, age, claim, Some(waiter), now);
-        self.expect_renewal(age, waiter.0, now);
+        self.attribute(age, waiter.0);
         self.holders.get_mut(&age).expect("it has just taken a place").queued = Some((lines, waiter));
         self.give_way(age);
     }
@@ -353,7 +337,7 @@ impl Claims {
     /// The coordinator ends a try's claims at their bound, but counts from when it has all its answers. Behind a bad link that may be
     /// seconds after they were granted, so the bound is kept here too.
     pub fn renew(&mut self, Renewal { age, epoch, bound_ms, is_last, .. }: Renewal, now: Now) {
-        if let Some(Holder { lapses_at: Some(at), lasts_with, granted_at, .. }) = self.holders.get_mut(&age) {
+        if let Some(Reservation { lapses_at: at, lasts_with, granted_at, .. }) = self.holders.get_mut(&age) {
             let bound = Duration::from_millis(bound_ms.into()) + self.unrenewed_lapse;
             let at_last = granted_at.map(|at| at + bound);
             let usual = at_last.unwrap_or(Now::MAX).min(now + self.renewal_lasts);
@@ -393,15 +377,15 @@ impl Claims {
     /// Gives up all of a section's places. `will_write` tells which lines it has prepared a write to.
     pub fn release(&mut self, age: Age, will_write: impl Fn(Lines) -> bool) {
         for page in self.holders.remove(&age).map(|holder| holder.pages).unwrap_or_default() {
-            self.remove(page, |place| place.age == age, &will_write);
+            self.leave(page, age, &will_write);
         }
     }
 
-    fn remove(&mut self, page: PageNo, leaves: impl Fn(&Place) -> bool, will_write: impl Fn(Lines) -> bool) {
+    fn leave(&mut self, page: PageNo, age: Age, will_write: impl Fn(Lines) -> bool) {
         let Some(queue) = self.queues.get_mut(&page) else { return };
         let mut unused = 0;
         let before = queue.places.len();
-        for place in queue.places.extract_if(.., |place| leaves(place)) {
+        for place in queue.places.drain(places_of(&queue.places, age)) {
             // Nothing else would ever stir a read that still waits.
             self.dismissed.extend(place.waiter);
             if place.is_turn() && place.waiter.is_none() {
@@ -421,20 +405,11 @@ impl Claims {
         }
     }
 
-    fn will_be_released(&self, age: Age) -> bool {
-        self.holders.get(&age).is_some_and(|holder| holder.lapses_at.is_some())
-    }
-
-    /// Drops the turns that have run out, and the claims of sections that have fallen silent.
-    pub fn lapse(
-        &mut self,
-        now: Now,
-        is_waiting: impl Fn(Waiter) -> bool,
-        is_fenced: impl Fn(Epoch) -> bool,
-    ) {
+    /// Drops the reservations that have run out, and those of sections that have fallen silent.
+    pub fn lapse(&mut self, now: Now, is_fenced: impl Fn(Epoch) -> bool) {
         self.disconnected.retain(|_, &mut at| now <= at + CLAIM_LAPSE);
-        let is_silent = |holder: &Holder| {
-            holder.lapses_at.is_some_and(|at| now > at)
+        let is_silent = |holder: &Reservation| {
+            now > holder.lapses_at
                 || holder.lasts_with.is_some_and(&is_fenced)
                 || holder.peer.is_some_and(|peer| self.disconnected.contains_key(&peer))
         };
@@ -443,21 +418,8 @@ impl Claims {
         silent.sort_unstable();
         silent.into_iter().for_each(|age| self.release(age, |_| false));
 
-        let mut over = Vec::new();
-        let is_restless = |place: &Place| place.is_turn() || place.waiter.is_some();
-        self.restless
-            .retain(|page| self.queues.get(page).is_some_and(|it| it.places.iter().any(is_restless)));
-        for &page in &self.restless {
-            let is_over = |place: &&Place| match place.waiter {
-                _ if !place.is_turn() || now <= place.since + self.turn_lapse => false,
-                Some(waiter) => !is_waiting(waiter),
-                None => now > place.since + self.unrenewed_lapse || !self.will_be_released(place.age),
-            };
-            over.extend(self.places(page).iter().filter(is_over).map(|place| (page, place.age, place.mask)));
-        }
-        for (page, age, mask) in over {
-            self.remove(page, |place| place.is_turn() && (place.age, place.mask) == (age, mask), |_| false);
-        }
+        let has_waiter = |queue: &Queue| queue.places.iter().any(|place| place.waiter.is_some());
+        self.restless.retain(|page| self.queues.get(page).is_some_and(has_waiter));
         // A silent compute node does not ask again, so a read of its that missed its turn would hold up the whole line.
         self.stirred.extend(&self.restless);
         let has_place = |page: &PageNo, age: Age| {
@@ -487,7 +449,7 @@ mod tests {
         }
         let (lines, waiter) = (Lines { page: 7, mask: 1 }, (Peer::Compute(1), 1));
         claims.place(lines, quick, Claim::IfContended, Some(waiter), Now::ZERO);
-        claims.lapse(Now::ZERO, |_| true, |_| false);
+        claims.lapse(Now::ZERO, |_| false);
         assert_eq!(claims.stirred.len(), 1);
         assert_eq!(claims.awaited_claims(wide).count(), 1, "nor does a renewal visit more");
         assert!(claims.must_wait(Lines { page: 199_999, mask: 1 }, quick, Claim::Exclusive));
@@ -500,10 +462,9 @@ mod tests {
         let (age, lines) = (Age { born: Time::ZERO, tie_break: 0 }, Lines { page: 0, mask: 1 });
         let waiter = (Peer::Compute(1), 1);
         claims.place(lines, age, Claim::IfContended, Some(waiter), Now::ZERO);
-        claims.expect_renewal(age, waiter.0, Now::ZERO);
         claims.renew(Renewal { age, epoch: 1, thread: 0, bound_ms: 0, is_last: false }, Now::ZERO);
         let is_in_line_after = [CLAIM_LAPSE, CLAIM_LAPSE * 2].map(|now| {
-            claims.lapse(now, |_| true, |_| false);
+            claims.lapse(now, |_| false);
             claims.is_in_line(lines, age, waiter)
         });
         assert_eq!(is_in_line_after, [true, false]);

@@ -346,8 +346,7 @@ pub enum HomeReply {
     Executor(ToExecutor),
     /// About calls of which this home is the witness. With a time, as for an outcome.
     Caller(ToCaller, Time),
-    /// Not the answer. A read without a claim waits among other sections, so its try is to renew and release its place
-    /// as it would a claim.
+    /// Not the answer. A read without a claim has a place in line, so its try is to renew and release that as it would a claim.
     InLine(RequestId),
     /// Answers a `Barrier`, with the leader's clock as in a `Challenge`.
     Passed(TryKey, Reading),

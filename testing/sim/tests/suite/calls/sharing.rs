@@ -154,7 +154,5 @@ fn one_thread_whose_calls_throw_leaves_the_others_half_their_rate() {
         count(&mut world)
     });
     assert!(alone > 1000, "only {alone} calls without it");
-    holdfast_known::known_issue("throwing-calls-slow-others", "calls beside it", || {
-        assert!(beside >= alone / 2, "{beside} calls beside it, and {alone} without");
-    });
+    assert!(beside >= alone / 2, "{beside} calls beside it, and {alone} without");
 }

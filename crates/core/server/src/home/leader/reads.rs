@@ -54,7 +54,7 @@ impl Parked {
         Parked { request, since, pages: PageList::new(), dismissed, told: Told::Nothing }
     }
 
-    /// If the read waits among other sections, tells its coordinator. Behind an older one, or an older call, it gives up what else it holds.
+    /// If the read has a place in line, tells its coordinator. Behind an older one, or an older call, it gives up what else it holds.
     fn tell_its_place(&mut self, waiter: Waiter, source: &mut Source, cx: &mut Host) {
         let HomeRequest::Read(_, read @ Read { when: When::Latest { age, claim, .. }, .. }) = &self.request
         else {
@@ -75,9 +75,8 @@ impl Parked {
         let (told, word) = if let Some(lines) = behind.filter(|lines| !may_be_in_doubt(lines)) {
             claims.queue(lines, *age, *claim, waiter, now);
             (Told::Queued, HomeReply::Queued(waiter.1))
-        } else if !read.when.claims() && all_lines().any(|lines| claims.is_among_others(lines, *age, waiter))
-        {
-            claims.expect_renewal(*age, waiter.0, now);
+        } else if !read.when.claims() && all_lines().any(|lines| claims.is_in_line(lines, *age, waiter)) {
+            claims.attribute(*age, waiter.0);
             (Told::InLine, HomeReply::InLine(waiter.1))
         } else {
             return;

@@ -301,7 +301,7 @@ fn only_a_read_that_waits_behind_a_section_is_called_queued() {
 fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
     let mut bench = Bench::serving();
     bench.leader.tries.locks_mut().lock(write_access(), CUT);
-    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::InLine(1)));
     assert_eq!(bench.answer_after(SHORTLY), None);
     bench.unlock(CUT);
     let (reads, mut source) = bench.leader.reading();
@@ -346,7 +346,7 @@ fn only_a_section_that_means_to_write_waits_for_a_read_lock() {
 fn a_turn_that_has_come_holds_up_even_an_older_section() {
     let mut bench = Bench::serving();
     bench.leader.tries.locks_mut().lock(write_access(), CUT);
-    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::InLine(1)));
     bench.unlock(CUT);
     assert!(bench.answer_after(SHORTLY).is_some());
     assert!(bench.leader.interests.claims.must_wait(word(P).into(), OLDER, Claim::IfContended));
