@@ -182,15 +182,16 @@ impl LineCache {
 
     /// What to fetch along with lines that were missed.
     ///
-    /// The page's lines that have changed, since they were cached for a reason. While there is room, all of a page that has
-    /// been missed twice. Otherwise the nearest lines, as long as those are then read often enough.
+    /// The page's lines that have changed, since they were cached for a reason. While there is room, all of a page of the heap's
+    /// books that has been missed twice, since those are not warmed by runs. Otherwise the nearest lines, as long as those are then read often enough.
     pub fn worth_fetching_ahead(&self, home: HomeId, missed: Lines) -> LineMask {
         let had = self.read(self.shard_of(home, missed.page)).holdings(missed.page);
         let absent = !(had.valid | had.changed | missed.mask);
         let near = (1..=NEIGHBOURS).fold(0, |near, by| near | missed.mask << by | missed.mask >> by) & absent;
-        let has_room = !self.is_full.load(Relaxed)
-            && (!self.policy.is_of_books(missed) || self.held_bytes() < self.room_for_books);
-        let new = if has_room && had.valid & !missed.mask != 0 {
+        let keeps_books = self.policy.is_of_books(missed)
+            && !self.is_full.load(Relaxed)
+            && self.held_bytes() < self.room_for_books;
+        let new = if keeps_books && had.valid & !missed.mask != 0 {
             absent
         } else if near != 0 && self.policy.may_fetch_ahead(Lines { mask: near, ..missed }) {
             near

@@ -30,8 +30,6 @@ const LINES_PER_LINE_AHEAD: i64 = 4;
 /// The most credit that can be saved up, in reads or in lines.
 const MAX_CREDIT: i64 = 4096;
 const TRIES_AVERAGED: u64 = 8;
-/// With misses in so many of its pages, a run is wanted whole.
-const PAGES_BEFORE_WHOLE_RUN: u32 = 3;
 /// Those of 64 GiB. A cache's bound may be far more than the machine has.
 const MAX_RUNS_COUNTED: usize = 1 << 20;
 
@@ -42,7 +40,7 @@ pub struct Policy {
     heat: Box<[AtomicU16]>,
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
     pages: Box<[AtomicU64]>,
-    /// By the run's number: a tag, and the pages in which tries have missed. There is an entry for each run that the cache can hold.
+    /// By the run's number: the tag of the last one that was missed there, or 0. There is an entry for each run that the cache can hold.
     /// So the runs of data that is far larger push each other out, and are seldom wanted whole.
     missed_runs: Box<[AtomicU32]>,
     subscribing: Account,
@@ -193,17 +191,15 @@ impl Policy {
         }
     }
 
-    /// Returns whether the page's run is now wanted whole. The library's own pages never are. Updates that race may be lost.
+    /// Returns whether the page's run is now wanted whole, as it is at its second miss. The library's own pages never are. Updates that race may be lost.
     pub fn note_miss(&self, page: PageNo) -> bool {
         if self.is_of_books(Lines { page, mask: 1 }) {
             return false;
         }
         let (run, len) = (page / PAGES_PER_RUN, self.missed_runs.len() as u64);
-        let (entry, tag) = (&self.missed_runs[(run % len) as usize], u32::from((run / len) as u16));
-        let before = entry.load(Relaxed);
-        let pages = if before >> 16 == tag { before as u16 } else { 0 } | 1 << (page % PAGES_PER_RUN);
-        let is_wanted = pages.count_ones() >= PAGES_BEFORE_WHOLE_RUN;
-        entry.store(if is_wanted { 0 } else { tag << 16 | u32::from(pages) }, Relaxed);
+        let (entry, tag) = (&self.missed_runs[(run % len) as usize], (run / len + 1) as u32);
+        let is_wanted = entry.load(Relaxed) == tag;
+        entry.store(if is_wanted { 0 } else { tag }, Relaxed);
         is_wanted
     }
 
@@ -300,7 +296,7 @@ mod tests {
     fn a_cache_whose_bound_exceeds_any_memory_has_tables_that_fit() {
         let policy = Policy::new(Border::Low, usize::MAX);
         let run = 1 << 20;
-        assert_eq!([run, run + 1, run + 2].map(|page| policy.note_miss(page)), [false, false, true]);
+        assert_eq!([run, run + 1, run + 2].map(|page| policy.note_miss(page)), [false, true, false]);
     }
 
     #[test]
