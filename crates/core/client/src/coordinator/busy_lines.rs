@@ -39,37 +39,30 @@ impl<T> Held<T> {
 pub struct BusyLines<T> {
     /// By the offset of a read's first line.
     lines: FxHashMap<u64, Line<T>>,
-    /// Those that hold some reads.
-    long: Vec<u64>,
+    /// Those that hold some reads, and may have room for them by now.
+    stirred: Vec<u64>,
 }
 
 struct Line<T> {
-    /// The reads that are at the home. Some may have been answered.
+    /// The reads that are at the home. Those of a round that has failed stay until the next sweep.
     sent: Vec<(Age, RequestId)>,
     held: BTreeMap<(Age, TryNo), (Now, Held<T>)>,
-    /// When the latest ones were seen to have been answered.
+    /// When the latest ones were answered.
     served: VecDeque<Now>,
     /// When the home last said that one is queued.
     queued_at: Now,
 }
 
 impl<T> Line<T> {
-    /// How many reads may be at the home. Sections that only read are let through together, so it grows with those lately served.
-    fn review(&mut self, rounds: &Rounds<T>, clock: &Clock) -> usize {
-        for _ in self.sent.extract_if(.., |&mut (_, request)| rounds.open_question(request).is_none()) {
-            self.served.push_back(clock.now());
-        }
+    fn forget_served(&mut self, clock: &Clock) {
         let lately = (clock.timeouts.lag() * 2).max(clock.timers().tick);
         self.served.drain(..self.served.partition_point(|&at| clock.since(at) > lately));
-        LEAST_SENT + 2 * self.served.len()
     }
 
-    fn is_in_doubt(&self, clock: &Clock) -> bool {
-        clock.since(self.queued_at) >= clock.timeouts.queued_for()
-    }
-
-    fn older_than(&self, age: Age) -> usize {
-        self.sent.iter().filter(|&&(other, _)| other < age).count()
+    /// Sections that only read are let through together, so the front grows with those lately served. A line in doubt counts as short.
+    fn is_near_front(&self, age: Age, clock: &Clock) -> bool {
+        self.sent.iter().filter(|&&(other, _)| other < age).count() < LEAST_SENT + 2 * self.served.len()
+            || clock.since(self.queued_at) >= clock.timeouts.queued_for()
     }
 }
 
@@ -88,7 +81,7 @@ fn lines_of(question: &Question) -> impl Iterator<Item = u64> {
 
 impl<T> BusyLines<T> {
     pub fn new() -> BusyLines<T> {
-        BusyLines { lines: FxHashMap::default(), long: Vec::new() }
+        BusyLines { lines: FxHashMap::default(), stirred: Vec::new() }
     }
 
     #[inline]
@@ -127,14 +120,26 @@ impl<T> BusyLines<T> {
         }
     }
 
+    /// Call before the round has the answer.
+    pub fn note_answer(&mut self, request: RequestId, rounds: &Rounds<T>, clock: &Clock) {
+        for offset in rounds.open_question(request).into_iter().flat_map(|(_, question)| lines_of(question)) {
+            if let Some(line) = self.lines.get_mut(&offset)
+                && let Some(place) = line.sent.iter().position(|&(_, sent)| sent == request)
+            {
+                line.sent.swap_remove(place);
+                line.served.push_back(clock.now());
+                self.stirred.push(offset);
+            }
+        }
+    }
+
     /// Holds the reads, or gives them back to be sent.
-    pub fn hold(&mut self, mut reads: Held<T>, rounds: &Rounds<T>, clock: &Clock) -> Option<Held<T>> {
+    pub fn hold(&mut self, mut reads: Held<T>, clock: &Clock) -> Option<Held<T>> {
         let Caller { age, number, is_starved, .. } = reads.caller;
         let is_far_back = |offset: &u64| {
-            self.lines.get_mut(offset).is_some_and(|line| {
-                let room = line.review(rounds, clock);
-                line.older_than(age) >= room && !line.is_in_doubt(clock)
-                    || line.held.first_key_value().is_some_and(|(first, _)| first.0 < age)
+            self.lines.get(offset).is_some_and(|line| {
+                line.held.first_key_value().is_some_and(|(first, _)| first.0 < age)
+                    || !line.is_near_front(age, clock)
             })
         };
         let offset = reads.asked.questions.iter().flat_map(lines_of).find(is_far_back);
@@ -143,9 +148,6 @@ impl<T> BusyLines<T> {
             return Some(reads);
         };
         let line = self.lines.get_mut(&offset).expect("it was just seen");
-        if line.held.is_empty() && !self.long.contains(&offset) {
-            self.long.push(offset);
-        }
         reads.asked.was_queued = true;
         line.held.insert((age, number), (clock.now(), reads));
         None
@@ -153,18 +155,15 @@ impl<T> BusyLines<T> {
 
     /// The next reads that are near the front of their line. They may yet be far back in another.
     #[inline]
-    pub fn next_to_send(&mut self, from: &mut usize, rounds: &Rounds<T>, clock: &Clock) -> Option<Held<T>> {
-        while let Some(offset) = self.long.get(*from) {
-            let line = self.lines.get_mut(offset).expect("a line that is long is kept");
-            let room = line.review(rounds, clock);
-            let Some(&(age, _)) = line.held.keys().next() else {
-                self.long.swap_remove(*from);
-                continue;
-            };
-            if line.older_than(age) < room || line.is_in_doubt(clock) {
+    pub fn next_to_send(&mut self, clock: &Clock) -> Option<Held<T>> {
+        while let Some(offset) = self.stirred.last() {
+            if let Some(line) = self.lines.get_mut(offset)
+                && let Some(&(age, _)) = line.held.keys().next()
+                && line.is_near_front(age, clock)
+            {
                 return line.held.pop_first().map(|(_, (_, reads))| reads);
             }
-            *from += 1;
+            self.stirred.pop();
         }
         None
     }
@@ -177,29 +176,29 @@ impl<T> BusyLines<T> {
         clock: &Clock,
     ) -> Vec<Held<T>> {
         let mut over = Vec::new();
-        self.lines.retain(|_, line| {
-            line.review(rounds, clock);
+        self.lines.retain(|&offset, line| {
+            line.sent.retain(|&(_, request)| rounds.open_question(request).is_some());
+            line.forget_served(clock);
+            if !line.held.is_empty() {
+                self.stirred.push(offset);
+            }
             let keys = Vec::from_iter(
                 line.held.iter().filter(|(_, (_, reads))| is_over(reads)).map(|(&key, _)| key),
             );
             over.extend(keys.iter().filter_map(|key| line.held.remove(key)).map(|(_, reads)| reads));
             !line.sent.is_empty() || !line.held.is_empty()
         });
-        self.long.retain(|offset| self.lines.contains_key(offset));
         over
     }
 
     /// Of the lines whose first read has been held for a second, the one for which most wait, and their number.
     pub fn overloaded(&self, clock: &Clock) -> Option<(u64, usize)> {
-        let is_overloaded = |line: &&Line<T>| {
+        let is_overloaded = |line: &Line<T>| {
             line.held.values().next().is_some_and(|&(since, _)| clock.since(since) > clock.timers().outage)
         };
-        let lines = self
-            .long
-            .iter()
-            .filter_map(|offset| Some((*offset, self.lines.get(offset).filter(is_overloaded)?)));
+        let lines = self.lines.iter().filter(|(_, line)| is_overloaded(line));
         lines
-            .map(|(offset, line)| (offset, line.sent.len() + line.held.len()))
+            .map(|(&offset, line)| (offset, line.sent.len() + line.held.len()))
             .max_by_key(|&(_, count)| count)
     }
 }

@@ -16,7 +16,7 @@ impl<T> Coordinator<T> {
             return self.send_reads(reads);
         }
         let number = reads.caller.number;
-        match self.busy_lines.hold(reads, &self.rounds, &self.clock) {
+        match self.busy_lines.hold(reads, &self.clock) {
             Some(reads) => self.send_reads(reads),
             None => self.tries.stand_aside(number, &self.clock, &mut self.router),
         }
@@ -57,8 +57,7 @@ impl<T> Coordinator<T> {
     /// Sends what has come near the front in this round.
     #[inline]
     pub(super) fn release_held(&mut self) {
-        let mut place = 0;
-        while let Some(reads) = self.busy_lines.next_to_send(&mut place, &self.rounds, &self.clock) {
+        while let Some(reads) = self.busy_lines.next_to_send(&self.clock) {
             match self.tries.get(reads.caller.number) {
                 Some(_) => self.ask_or_hold(reads),
                 None => self.completions.push(reads.ticket, Err(Failure::Fenced)),
