@@ -111,6 +111,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [nonce](decisions/nonce.md): the cipher's library
 - [contention](decisions/contention.md): queueing, backing off, and how many tries to let in
 - [fair-waiting](decisions/fair-waiting.md): a busy line holds up only those who need it
+- [one-window](decisions/one-window.md): one window, one reservation, and what overload on skewed keys costs
 - [held-requests](decisions/held-requests.md): overload on busy lines waits in the program
 - [crowd](decisions/crowd.md): what twenty busy lines can serve, the nodes' rests, and the scheduler
 - [cached-walks](decisions/cached-walks.md): false heat, and waiting for notices

@@ -239,13 +239,13 @@ impl History {
         self.last_reads.clone_from(&self.planned_reads);
     }
 
-    /// After a loss. `was_beaten`: it was to another section.
-    pub fn consider_claims(&mut self, was_beaten: bool, now: Now) {
+    /// After the loss of a try that `took` so long. `was_beaten`: it was to another section.
+    pub fn consider_claims(&mut self, was_beaten: bool, took: Duration, now: Now) {
         let first_lost_at = *self.first_lost_at.get_or_insert(now);
         let has_lost_long = now >= first_lost_at + LONGEST_CHANCES;
-        // A large section backs off for longer, and would take many seconds over so many losses.
+        // A large section backs off for longer, and would take many seconds over so many losses. So would a slow one.
         self.claims_adds |= self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED
-            || self.losses_on_adds > 1 && now >= first_lost_at + LONGEST_CHANCES * CHANCES_FOR_ADDS;
+            || self.losses_on_adds > 1 && now + took >= first_lost_at + LONGEST_CHANCES * CHANCES_FOR_ADDS;
         self.claims |= was_beaten || has_lost_long || self.failed_tries >= LOSSES_TO_NOBODY_BEFORE_CLAIMS;
     }
 
@@ -302,7 +302,7 @@ mod tests {
         for _ in 0..2 {
             history.learn(&ReadSet::default(), &writes, true, Some(0));
         }
-        history.consider_claims(true, Now::ZERO);
+        history.consider_claims(true, Duration::ZERO, Now::ZERO);
         let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
         assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
     }
@@ -323,7 +323,7 @@ mod tests {
             let mut history = History::default();
             [0_u64, 1, 2, 3].map(|nth| {
                 history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
-                history.consider_claims(false, Now::from_millis(nth * try_ms));
+                history.consider_claims(false, Duration::ZERO, Now::from_millis(nth * try_ms));
                 history.claim(Lines { page: 0, mask: 1 })
             })
         };

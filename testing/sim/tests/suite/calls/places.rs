@@ -1,6 +1,5 @@
 //! Calls and plain sections that need the same word each get their turn in time (P6).
 
-use holdfast_known::known_issue;
 use holdfast_sim::world::Death;
 
 use super::lost_homes::{send_raise, spawn_raise};
@@ -53,7 +52,7 @@ fn a_call_keeps_its_place_in_line_when_its_executor_dies() {
     call_in_a_long_line(|world, executor| world.kill(executor, Death::Killed));
 }
 
-/// It would keep the bound if it lost only two tries.
+/// It keeps the bound only if it loses no more than two tries.
 #[test]
 fn a_slow_section_that_adds_to_a_line_of_calls_keeps_the_bound() {
     let (mut world, executor, other) = stage();
@@ -76,7 +75,5 @@ fn a_slow_section_that_adds_to_a_line_of_calls_keeps_the_bound() {
     });
     assert_eq!(added, Ok(()));
     let took = world.now() - began;
-    known_issue("plain-beside-callers", "the section took", || {
-        assert!(took < P6_BOUND, "the section took {took} µs")
-    });
+    assert!(took < P6_BOUND, "the section took {took} µs");
 }

@@ -1,0 +1,66 @@
+# One window, and one reservation
+
+[Holding the tail of each wait](held-requests.md) had cured the collapse of wide sections on skewed keys. It had been measured on little else, and it left two limits on tries and two kinds of place in line.
+
+## What still fell under overload
+`bench/linked/accounts` and the simulator's `contention keys` were written to find out. In the simulator, eleven loads kept their rate with 5,000 threads: 1 to 12 keys, Zipf 0 to 1.2, with and without prefetches, in 2 to 16 processes.
+On real processes, one did not: popular keys side by side. Each round of a lane looked up every read that it had sent for every long line, and that was a third of the lane's time. Now an answer stirs its own lines, and only a sweep visits all.
+
+Four clusters of three nodes, in memory, each on eight of 32 quiet cores. Old and new took turns, three times, and every run verified. The overloaded runs are flat out, since an open loop above its capacity soon uses all threads.
+They were measured for 4 s after 5. Sections a second, with all of this page's changes together:
+
+| | | the best of 4 to 625 threads | 5,000 threads | kept, % |
+|---|---|---|---|---|
+| `accounts --zipf 1.1 --picks 4 --packed` | before | 1,244; 1,260; 1,262 | 770; 813; 826 | 62; 65; 65 |
+| | after | 1,230; 1,226; 1,239 | 1,258; 982; 1,134 | 102; 80; 92 |
+| `accounts --accounts 1 --picks 1` | before | 1,079; 1,073; 1,024 | 886; 876; 868 | 82; 82; 85 |
+| | after | 1,064; 986; 1,026 | 835; 860; 943 | 78; 87; 92 |
+| `rewrite --data 16MiB` | before | 9,313; 9,342; 9,440 | 9,081; 8,560; 8,610 | 98; 92; 91 |
+| | after | 9,401; 9,688; 9,291 | 8,361; 8,517; 8,836 | 89; 88; 95 |
+| `rewrite --data 256MiB --zipf 0.9` | before | 10,742; 10,989; 11,374 | 13,038; 11,022; 11,269 | 121; 100; 99 |
+| | after | 11,405; 11,464; 11,680 | 10,985; 10,864; 11,098 | 96; 95; 95 |
+
+What the single counter loses was not traced. In the simulator it loses nothing.
+
+## One window
+[The limit](contention.md#the-limit-on-tries-in-flight) fell while over 12% of tries were retries. It dates from when a loser held its lines while it waited. Since then a queued try gives way, and the scheduler starts the losers.
+
+| option | verdict |
+|---|---|
+| One window, which halves for each step of delay or of losses, whichever is more | On paper only. At 16 tries its sample of losses lags by many windows, so it would swing. |
+| **Delete the limit** | Chosen. Where lost tries really use up the machines, requests queue, and the window closes anyway. |
+
+| sections a second; tries | with the limit | without |
+|---|---|---|
+| `rewrite --data 16MiB`, 64 threads, in the runs above | 6,618; 6,404; 6,179, at 1.12 | 8,984; 8,652; 8,380, at 1.32 |
+| simulated: six of 1,000 keys, 256 threads in two processes | 988; 1.68 | 2,079; 2.69 |
+| simulated: eight of 2,000 keys, 256 threads in 16 processes | 3,043; 2.19 | 3,075; 2.22 |
+
+**The price** is the tail, where conflicts are common and the cores are few. `rewrite --data 128MiB` on four crowded cores, one run each:
+
+| a second; p99 in ms | with the limit | without | a fixed limit of 64 |
+|---|---|---|---|
+| 625 threads | 8,028; 135 | 10,349; 186 | 6,412; 167 |
+| 5,000 threads | 7,719; 1,106 | 7,387; 3,817 | 7,685; 860 |
+
+## One reservation
+A turn had a life of its own. It lapsed by itself after 50 ms, unless it had waited among others: then its coordinator was told, and it had 250 ms. Each tick searched the queues for such turns, and executors ignored those that nobody would release.
+
+Now the coordinator is told of every turn, so a section has one reservation at a home, with one expiry. A first try's is a claim's with a bound of nothing. [The model](../../testing/model/src/reservations.rs) came first.
+It costs one small message for each read that meets a lock, and a lone turn of a slow body may last 250 ms. Seven simulated loads, with 64 and 500 threads, changed by -2 to +4%.
+It also cured [throwing-calls-slow-others](../bugs/throwing-calls-slow-others.md).
+
+A turn and a claim still differ in what they refuse, and on paper they must. A first try does not know whether it will write. As an exclusive claim, its turn would wait behind every long reader of a tree's root, and fail every adder of a counter that it only reads.
+
+## How near the bound
+Simulated, with hops of 0.4 to 0.8 ms and flushes as long. Commits a second on the busiest line, with 64 threads:
+
+| | a second | a turn, ms | what it holds besides the commit |
+|---|---|---|---|
+| one counter | 226 | 4.4 | nothing: the answer, a stamp, the prepare and its replication |
+| two keys of 10,000, Zipf 1 | 148 | 6.8 | the vote and the decision, and one read or confirmation: two round trips, 2.4 ms |
+| four such keys, prefetched | 152 | 6.6 | the same |
+| linked queues | 71 | 14 | the vote and the decision, and six to eight dependent reads |
+
+So the line is hardly ever idle, and a turn is its section's own round trips. Only a call, or reading a line's bytes before they are durable, would shorten it.
+A section with many independent reads and one busy line could fetch them together after a rehearsal. That would cost each a second run of its body, and was not built.
