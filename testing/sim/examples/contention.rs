@@ -31,6 +31,8 @@ enum Workload {
     Rewrite,
     /// Count up a few keys, which are read one by one
     Keys,
+    /// Walk twelve times down a tree with so many leaves. One walk in four changes a node, each level half as often as the one below
+    Tree,
 }
 
 #[derive(Clone, Copy, Parser)]
@@ -160,6 +162,20 @@ async fn count_up(attempt: &mut Try<Program>, keys: &[u64], args: &Args) -> Resu
     Ok(())
 }
 
+async fn descend(attempt: &mut Try<Program>, leaves: u64, mut rng: SmallRng) -> Result<(), Failure> {
+    for _ in 0..12 {
+        let (leaf, depth) = (rng.random_range(leaves..2 * leaves), leaves.ilog2());
+        let place = |height: u32| (leaf >> height) * 1_000_003 % (2 * leaves) * LINE_BYTES as u64;
+        for height in (0..=depth).rev() {
+            attempt.read(place(height), &mut [0; 8]).await?;
+        }
+        if rng.random_ratio(1, 4) {
+            bump(attempt, place(rng.random::<u32>().trailing_zeros().min(depth))).await?;
+        }
+    }
+    Ok(())
+}
+
 async fn run_thread(
     program: Program,
     args: Args,
@@ -179,6 +195,7 @@ async fn run_thread(
             Workload::Queues => 1 + usize::from(rng.random_ratio(1, 5)),
             Workload::Rewrite => rng.random_range(3..=20),
             Workload::Keys => args.picks,
+            Workload::Tree => 0,
         };
         let drawn: Vec<u64> =
             keys.iter().flat_map(|keys| vec![keys; count]).map(|keys| keys.draw(&mut rng)).collect();
@@ -187,6 +204,7 @@ async fn run_thread(
             (RECORDS_AT + page * RUN_BYTES + (nth * RECORD_BYTES) as u64, RECORD_BYTES)
         };
         let records: Vec<_> = drawn.iter().map(record).collect();
+        let walks = SmallRng::from_rng(&mut rng);
         let began = program.true_time();
         let mut attempt = program.begin(Mode::Writing);
         loop {
@@ -195,6 +213,7 @@ async fn run_thread(
                 Workload::Queues => dispatch(&mut attempt, &drawn).await,
                 Workload::Rewrite => rewrite(&mut attempt, &records).await,
                 Workload::Keys => count_up(&mut attempt, &drawn, &args).await,
+                Workload::Tree => descend(&mut attempt, args.keys as u64, walks.clone()).await,
             };
             tally.borrow_mut().tries += 1;
             match if result.is_ok() { attempt.commit().await } else { result } {
@@ -239,6 +258,9 @@ fn main() {
     let args = Args::parse();
     let mut setup = Setup::new(args.machines, args.machines, 3);
     setup.storage = holdfast_storage::Config { log_limit_bytes: Some(1 << 30), ..setup.storage };
+    if args.workload == Workload::Tree {
+        setup.cache_bytes = 64 << 20;
+    }
     let mut world = World::new(
         Setup { latency: args.latency_us, disk_latency: args.latency_us, ceiling_step: 1 << 20, ..setup },
         args.seed,

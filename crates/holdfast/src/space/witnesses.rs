@@ -136,13 +136,16 @@ impl AsyncSection {
         }
         self.prefetch_with(witness, ranges).await?;
         self.ask_witness(witness).await?;
+        if self.heap.witnesses.prefetched.is_empty() && self.heap.witnesses.hints.is_empty() {
+            return Ok(());
+        }
         // Only now, or a silent home of another array could use up this witness's time.
-        let start = offset_of(witness.collection);
-        let end = match witness.proof {
-            Proof::Seal { addr, .. } => offset_of(addr),
-            Proof::OldBlock { len } => start.saturating_add(len),
+        let start = self.books().offset_of(witness.collection);
+        let len = match witness.proof {
+            Proof::Seal { addr, .. } => addr.0.saturating_sub(witness.collection.0),
+            Proof::OldBlock { len } => len,
         };
-        match &self.heap.witnesses.guess_arrays(start..end.max(start))[..] {
+        match &self.heap.witnesses.guess_arrays(start..start.saturating_add(len))[..] {
             [] => Ok(()),
             starts => Box::pin(self.foresee_witnesses(starts)).await,
         }
@@ -170,7 +173,7 @@ impl AsyncSection {
             let len =
                 books::block_len(entries).filter(|_| is_at_hand && Era::of(entries) == Some(Era::New))?;
             // The heap rounds a large block up to whole pages.
-            let end = Some(start + len).filter(|&end| end <= self.space().len_bytes())?;
+            let end = Some(start + len).filter(|&end| self.books().covers(end - 1))?;
             Some(end - len.min(books::PAGE)..end)
         };
         let ends = headers.iter().filter_map(end_of_block).collect();
