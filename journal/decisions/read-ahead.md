@@ -57,6 +57,7 @@ Each was switched off by itself. The figures are waits for each section, of one 
 | no neighbours | 4.97 | 3.56 | 4.65 | 5.37; 7.11; 7.62 | They stay, for arrays that exceed the cache. |
 | no rest of the page at a try's fourth fetch from it | 4.92 | 3.52 | 4.53 | 5.39; 6.94; 7.17 | It gains nothing here. It stays for searches within a page, which these do not make, and for scans below level 3. |
 
+With two misses always enough, data far larger than the cache was fetched more than its test allows. So a run that has pushed another out of the table needs three.
 The home's following of pointers was not switched off.
 
 ## The first second

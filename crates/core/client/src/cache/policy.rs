@@ -40,7 +40,7 @@ pub struct Policy {
     heat: Box<[AtomicU16]>,
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
     pages: Box<[AtomicU64]>,
-    /// By the run's number: the tag of the last one that was missed there, or 0. There is an entry for each run that the cache can hold.
+    /// By the run's number: a tag, and in the two lowest bits how many more misses it takes. There is an entry for each run that the cache can hold.
     /// So the runs of data that is far larger push each other out, and are seldom wanted whole.
     missed_runs: Box<[AtomicU32]>,
     subscribing: Account,
@@ -191,16 +191,21 @@ impl Policy {
         }
     }
 
-    /// Returns whether the page's run is now wanted whole, as it is at its second miss. The library's own pages never are. Updates that race may be lost.
+    /// Returns whether the page's run is now wanted whole, as it is at its second miss, or its third if it has pushed another out.
+    /// The library's own pages never are. Updates that race may be lost.
     pub fn note_miss(&self, page: PageNo) -> bool {
         if self.is_of_books(Lines { page, mask: 1 }) {
             return false;
         }
         let (run, len) = (page / PAGES_PER_RUN, self.missed_runs.len() as u64);
-        let (entry, tag) = (&self.missed_runs[(run % len) as usize], (run / len + 1) as u32);
-        let is_wanted = entry.load(Relaxed) == tag;
-        entry.store(if is_wanted { 0 } else { tag }, Relaxed);
-        is_wanted
+        let (entry, tag) = (&self.missed_runs[(run % len) as usize], ((run / len + 1) << 2) as u32);
+        let misses_left = match entry.load(Relaxed) {
+            before if before == 0 || before == tag => 1,
+            before if before & !3 == tag => (before & 3) - 1,
+            _ => 2,
+        };
+        entry.store(tag | misses_left, Relaxed);
+        misses_left == 0
     }
 
     pub fn may_subscribe(&self) -> bool {
