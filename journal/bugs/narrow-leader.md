@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: A leader whose link is cut to a fraction loses its homes in about a second. Sections that already wait for a busy line there can then take over 2 s.
+summary: A leader whose link is cut to a fraction loses its homes in about a second. Sections that already wait for a busy line there can then take over 2 s. On crowded cores, calls have taken 3.3 s.
 workaround: Use calls or adds on busy lines.
 tests: [`nor_does_one_that_has_a_busy_line`](../../testing/sim/tests/suite/limping.rs)
 ---
@@ -23,3 +23,10 @@ Run again at a load average of 105 on 32 cores, that seed had three calls of 2.0
 The open part: `limping::nor_does_one_that_has_a_busy_line`, which is expected to fail. Its line takes 1.6 s as it is, and 2.5 s once the link is narrowed. Without such a line no staging that we tried took over 1 s.
 
 **Cost.** One byte in each probe. In an overload, an heir's homes may move once more. That has not been run on many real machines.
+
+## On crowded cores
+Three clusters ran `holdfast chaos` with four `narrow-leader` faults each, at the same time, on four cores beside eight busy loops. In two such runs the slowest section took 1.36 and 1.19 s with 0.3.0, 1.17 and 1.83 s with `1b1e4761`,
+and **3.26 and 3.24 s** with the fixes for crowded machines. A third run of that build had 2.58 s. The narrow node had lost its homes 0.7 to 1.0 s after the fault with 0.3.0, and mostly 1.2 to 1.8 s after it with that build.
+
+The comparison is not even. That build was less optimized and carried less, so chaos narrowed its links to 1 Mbit/s where the others mostly had 2 or 3. The slow sections that we looked at in the last run were calls that began as the link narrowed,
+and ended some 1.5 s after the homes had moved. That wait was not traced. **The comparison should be repeated with a release build.**

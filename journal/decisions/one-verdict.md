@@ -37,7 +37,7 @@ A node is now *crowded* while it waits for a core longer than it runs. These fig
 | change | before | after |
 |---|---|---|
 | Stolen time convicts nobody whose peers are crowded. | Two of nine crowded machines that lose 55%: 6 elections, in each of four seeds | none, and the same rate |
-| A crowded node expects bad spells from the start, does not count a long silence as delay, and waits 750 ms where hosts steal. | A node limped in three of four runs of bad spells. | in none of eight. [The silences remain.](../bugs/bad-spells-move-homes.md) |
+| Where hosts steal, a crowded node expects bad spells from the start, does not count a long silence as delay, and waits 750 ms. | A node limped in three of four runs of bad spells. | in none of eight. [The silences remain.](../bugs/bad-spells-move-homes.md) |
 | The peers' longest trips raise the bar only for one that is silent or has long rounds. One that runs, and is late, has a bad link. | A late leader on crowded cores led for 1.3 to 1.5 s. | 0.5 to 0.6 s |
 | A relapse is a conviction after the node has got a home back. | Spells of one limp cost 25 s of rest. | 5 s |
 
@@ -61,3 +61,6 @@ the overlay's `stragglers.rs` and `receipts.rs`; the coordinator's `lateness.rs`
 **By ours there were 3,207 lines, and there are 3,356.** The one rule is about as long as the five that it replaced, and stolen time, common loss and slow hand-overs are new.
 Test dials, stragglers, receipts, hedges, downtime and the timeouts for silence keep their own rules. They answer other questions, or work below a millisecond and [were tuned on real machines](slow-machines.md).
 The heirs' excuse, about 95 lines, [ended dominoes on 64 machines](peer-estimator.md#dominoes-under-overload). We had no machines on which to show that the new standard makes it needless.
+
+**With the rules for crowded machines there are 3,433,** from 3,386 just before them. Deleting the memory of long trips made bad spells worse. Tests demand the rule on stolen time and the heirs' excuse.
+Of the lines that are counted, 770 elect, hand over or keep a group's peers. Another 520 are hedges, receipts and quick repeats, which act on a link and give no verdict on a machine.

@@ -70,3 +70,7 @@ This section is by the model that wrote [the fixes](../decisions/one-verdict.md#
 
 `late-packets` after `narrow-leader` failed again on `1b1e4761`. The narrow node heard its accusers only now and then, so one limp came in four spells, and those counted as a relapse. It rested for 25 s, and the root preferred other leaders meanwhile.
 So chaos took the cluster for settled, and the homes went back during the next fault. Spells with no work between them are now one limp (`the_spells_of_one_limp_are_no_relapses`), and the same run passed.
+
+`cut-node` took 1.24 s at most in four faults on those cores, and 1.13 s with 0.3.0. Its 2.007 s did not recur, and is not explained.
+
+**`narrow-leader` [missed the bound there](../bugs/narrow-leader.md#on-crowded-cores).**
