@@ -65,6 +65,11 @@ impl<T> Contenders<T> {
         None
     }
 
+    /// The try is about to sleep, perhaps for one that is held.
+    pub fn stand_aside(&mut self, number: TryNo) {
+        self.competing.remove(&number);
+    }
+
     /// The oldest that is held, if there is room for it or the scheduler is `lost`.
     #[inline]
     pub fn next_to_send(
