@@ -15,6 +15,8 @@ Nothing changes on the path of a read or a write, so there is nothing to time bu
 **What cannot be told.** An old build that overwrites an object with a value made afresh may mean to replace it or to update it. We take it to be a new object, whose new fields are zero.
 And a build that turns a field into spare bytes looks like an old one, and is treated so.
 
+Roots are also [compared with each other](../bugs/spare-bytes-named-twice.md).
+
 **A trap.** A Rust root's tag hashes its fields, so it refused the new build although the layouts agreed. A type that leads to spare bytes now has no tag.
 
 **Tests.** `crates/holdfast/tests/new_fields.rs` runs four builds against a local model, with kills of nodes.

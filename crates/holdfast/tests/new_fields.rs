@@ -96,6 +96,35 @@ fn a_new_field_is_recorded_first_and_then_keeps_its_meaning() {
 
 /// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.
 #[test]
+fn spare_bytes_have_one_meaning_under_all_roots() {
+    let (_cluster, space) = start(1);
+    fn create<T: Plain>(space: &Space, name: &str) {
+        space.run(|section| section.root_or_create(name, |_| Ok(T::zeroed()))).unwrap();
+    }
+    let assert_clashes = |error: holdfast::Error| {
+        let words = error.to_string();
+        assert!(
+            ["same spare bytes", "\"shop\"", "`cost: u64`"].iter().all(|it| words.contains(it)),
+            "{words}"
+        );
+    };
+    create::<first::Job>(&space, "job");
+    record::<with_cost::Shop>(&space).unwrap();
+    assert_clashes(space.run(|section| section.record_layout::<with_price::Job>("job")).unwrap_err());
+    assert_clashes(space.run(|section| section.record_layout::<with_float::Job>("job")).unwrap_err());
+    space.run(|section| section.record_layout::<with_rest::Job>("job")).unwrap();
+    space.run(|section| section.record_layout::<with_all::Job>("job")).unwrap();
+    open::<first::Shop>(&space).unwrap();
+
+    // Only a build that sets the bytes aside could bring a cost there.
+    space.run(|section| section.root_set("job", holdfast::Addr::NULL)).unwrap();
+    create::<with_price::Job>(&space, "priced");
+    assert_clashes(space.run_read_only(|section| section.root::<first::Job>("priced")).unwrap_err());
+    space.run_read_only(|section| section.root::<with_price::Job>("priced")).unwrap();
+    open::<with_cost::Shop>(&space).unwrap();
+}
+
+#[test]
 fn a_build_that_shows_no_name_for_its_new_field_is_refused() {
     fn refusal<T: Plain>(space: &Space, field: &str) -> String {
         let json = Layout::of::<T>().to_json().replace(&format!("\"name\":\"{field}\","), "");

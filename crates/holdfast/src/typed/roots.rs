@@ -7,11 +7,11 @@ use std::any::TypeId;
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::heap::memory::len_of;
-use crate::heap::roots::{RootValue, StoredLayout};
+use crate::heap::roots::{self, RootValue, StoredLayout};
 use crate::heap::survey;
 use crate::layout::{Layout, MAX_LAYOUT_BYTES};
 use crate::space::OneCall;
@@ -347,7 +347,9 @@ impl AsyncSection {
         }
         let stored = self.require_layout(name, stored).await?;
         let ours = self.parse_layout(json)?;
-        let Some(owner) = ours.unrecorded_in(&self.parse_layout(&stored)?) else {
+        let stored = self.parse_layout(&stored)?;
+        let Some(owner) = ours.unrecorded_in(&stored) else {
+            self.require_one_meaning(name, &ours, &stored).await?;
             self.agreements().insert(pair);
             return Ok(());
         };
@@ -382,10 +384,40 @@ impl AsyncSection {
             return Ok(root.layout);
         };
         let stored = self.require_layout(name, stored).await?;
-        match self.parse_layout(&stored)?.with_news_of(&self.parse_layout(json)?) {
-            Some(merged) => self.store_layout(name, merged.to_json().as_bytes()).await.map(Some),
-            None => Ok(root.layout),
+        let stored = self.parse_layout(&stored)?;
+        let Some(merged) = stored.with_news_of(&self.parse_layout(json)?) else { return Ok(root.layout) };
+        self.require_one_meaning(name, &stored, &merged).await?;
+        self.store_layout(name, merged.to_json().as_bytes()).await.map(Some)
+    }
+
+    /// Fails if `newer` has named bytes that `older` sets aside, and another root names them otherwise. A build that sets them aside
+    /// could carry them from one root to the other.
+    async fn require_one_meaning(&mut self, name: &[u8], older: &Layout, newer: &Layout) -> Result<()> {
+        let new_fields = older.named_by(newer);
+        if new_fields.is_empty() {
+            return Ok(());
         }
+        let mut compared = FxHashSet::default();
+        for (other, root) in roots::list(&self.books(), self).await? {
+            let Some(stored) = root.layout.filter(|it| other != name && compared.insert(it.hash)) else {
+                continue;
+            };
+            // One that is damaged opens for nobody.
+            let Some(layout) = self.read_layout(stored).await?.and_then(|json| Layout::from_json(&json).ok())
+            else {
+                continue;
+            };
+            if let Some(clash) = new_fields.iter().find_map(|field| field.clash_with(&layout)) {
+                let error = Error::Invalid(format!(
+                    "under the root \"{}\", {clash} under the root \"{}\": give the new field other bytes. See \
+                     docs/guides/new-fields.md",
+                    String::from_utf8_lossy(name),
+                    String::from_utf8_lossy(&other)
+                ));
+                return Err(self.refuse_by_reads(error).await);
+            }
+        }
+        Ok(())
     }
 
     /// All that can be seen of a root with no layout: whether the type is larger than the block that starts there.

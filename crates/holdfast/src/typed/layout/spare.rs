@@ -41,6 +41,59 @@ impl Layout {
         None
     }
 
+    /// The structs that have this one's size and one of these names, with their fields.
+    fn namesakes<'a>(&'a self, of: &'a Type, name: &'a str) -> impl Iterator<Item = &'a [Field]> {
+        self.types.iter().filter_map(move |it| match &it.kind {
+            Kind::Struct { fields } if it.size == of.size && (it.name == of.name || it.name == name) => {
+                Some(&fields[..])
+            }
+            _ => None,
+        })
+    }
+
+    /// The fields that `newer` has in the bytes which this layout's struct `of` sets aside, if it is otherwise the same.
+    fn additions(&self, of: &Type, (newer, fields): (&Layout, &[Field])) -> Vec<Field> {
+        let Kind::Struct { fields: own } = &of.kind else { return Vec::new() };
+        let [ours, theirs] = sides((self, own), (newer, fields));
+        let meanings =
+            |layout: &Layout, side: &Side| Vec::from_iter(side.common.iter().map(|it| layout.meaning_of(it)));
+        if meanings(self, &ours) == meanings(newer, &theirs) { theirs.added } else { Vec::new() }
+    }
+
+    fn meaning_of(&self, field: &Field) -> impl PartialEq + use<> {
+        let kind = match self[field.of].kind {
+            // C++ has a char where others have a byte.
+            Kind::Char | Kind::Signed if self[field.of].size == 1 => &Kind::Unsigned,
+            ref kind => kind,
+        };
+        (field.name.clone(), self.bytes_of(field), field.bits, std::mem::discriminant(kind))
+    }
+
+    /// Each field that `newer` has in bytes which this layout sets aside: with the struct here, and that struct's name there.
+    pub(crate) fn named_by<'a>(&'a self, newer: &'a Layout) -> Vec<NewField<'a>> {
+        let mut named = Vec::new();
+        let has_spare =
+            |of: &&Type| matches!(&of.kind, Kind::Struct { fields } if !self.spare_among(fields).is_empty());
+        for of in self.types.iter().filter(has_spare) {
+            // It may have been renamed.
+            let is_kept = newer.namesakes(of, &of.name).next().is_some();
+            for theirs in
+                newer.types.iter().filter(|it| it.size == of.size && (it.name == of.name || !is_kept))
+            {
+                let Kind::Struct { fields } = &theirs.kind else { continue };
+                let added = self.additions(of, (newer, fields)).into_iter();
+                named.extend(added.map(|field| NewField {
+                    older: self,
+                    of,
+                    newer,
+                    name: &theirs.name,
+                    field,
+                }));
+            }
+        }
+        named
+    }
+
     fn bytes_of(&self, field: &Field) -> Range<u64> {
         field.offset..field.offset + self.len_of(field)
     }
@@ -55,6 +108,40 @@ impl Layout {
             }
         }
         spare
+    }
+}
+
+/// A field that one layout has in bytes which an older one sets aside.
+pub(crate) struct NewField<'a> {
+    older: &'a Layout,
+    of: &'a Type,
+    newer: &'a Layout,
+    /// Of the struct, in the newer one.
+    name: &'a str,
+    field: Field,
+}
+
+impl NewField<'_> {
+    /// Says so, if another root's layout gives those bytes of the same struct another meaning.
+    pub fn clash_with(&self, other: &Layout) -> Option<String> {
+        let bytes = self.newer.bytes_of(&self.field);
+        let mut theirs =
+            other.namesakes(self.of, self.name).map(|fields| self.older.additions(self.of, (other, fields)));
+        let rival = theirs.find_map(|added| {
+            // A union's fields overlap each other.
+            let is_known = added.iter().any(|it| other.meaning_of(it) == self.newer.meaning_of(&self.field));
+            let overlaps = |it: &Field| it.offset < bytes.end && bytes.start < other.bytes_of(it).end;
+            added.into_iter().find(overlaps).filter(|_| !is_known)
+        })?;
+        let spell = |layout: &Layout, field: &Field| {
+            format!("`{}: {}`", field.name.as_deref().unwrap_or("?"), layout.spell(field.of))
+        };
+        Some(format!(
+            "{} of {} lies in the same spare bytes as {}",
+            spell(self.newer, &self.field),
+            self.name,
+            spell(other, &rival)
+        ))
     }
 }
 
