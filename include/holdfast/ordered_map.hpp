@@ -16,7 +16,8 @@ struct OrderOf {
   // In strict ISO mode, the 128-bit integers are not arithmetic.
   __extension__ static constexpr bool is_wide = std::is_same_v<K, __int128> || std::is_same_v<K, unsigned __int128>;
   static_assert(is_wide || std::is_integral_v<K> || std::is_same_v<K, float> || std::is_same_v<K, double>,
-                "an ordered map's key is an integer, a float, a double, or a std::array of one of these");
+                "an ordered map's key is an integer, a float, a double, or a std::array of one of these. "
+                "For text, use std::array<char, N>");
   // Text sorts as in std::string, whatever the sign of char.
   static constexpr bool is_signed = K(-1) < K(1) && !std::is_same_v<K, char>;
   static constexpr uint32_t value =

@@ -32,7 +32,7 @@ Nothing counts a leaf's entries. A removal looks at the whole leaf only if it le
 
 A comparison function cannot be shared by four languages. So a key is numbers of one type, which the handle names, stored so that bytes compare rightly. Strings of any length are not built: they would need slots of varying size.
 
-## Figures
+## First figures
 
 All are sections a second by `holdfast bench map`, on three nodes and one program that shared four cores of a machine whose load was 80 to 130. The build was a release without LTO.
 Runs took 1.5 or 2 s, and the two maps ran in turn. `Map`'s own rate varied twofold between runs, so take a ratio as good to a third. A map of a thousand entries grows to about 20,000 in a run of inserts.
@@ -50,7 +50,7 @@ Runs took 1.5 or 2 s, and the two maps ran in turn. `Map`'s own rate varied twof
 | skewed inserts | 6,052; 8,572 | 3,746; 11,011 |
 | ascending inserts | 1,842; 8,579. From 32 threads: 2,042; 2,530 | 1,481; 14,441 |
 
-So even keys meet the aim, and **skewed or ascending inserts from 625 threads miss it.** They meet in a few leaves, whereas a hash spreads them. Loading ten million entries took 9.1 s, and 21.6 s into a `Map`.
+So even keys meet the aim, and skewed or ascending inserts from 625 threads missed it. They meet in a few leaves, whereas a hash spreads them. Loading ten million entries took 9.1 s, and 21.6 s into a `Map`.
 
 ### One splitter
 
@@ -73,4 +73,32 @@ Every section that finds a leaf full writes all of it, and one that loses claims
 | scans of 100 entries, 32 threads | 14,324 | 11,201 | 6,341 | |
 | lookups, 32 threads | 25,595 | 30,448 | 22,487 | |
 
-16 KiB was chosen, since 64 halves the rate of short scans. What is left to try for ascending keys: a wider last leaf, or several empty leaves ahead of the keys.
+16 KiB was chosen, since 64 halves the rate of short scans.
+
+## Ascending and skewed keys
+
+625 inserts in flight need thousands of buckets, and ascending ones all go to one leaf.
+
+| option | verdict |
+|---|---|
+| Empty leaves ahead of the keys | On paper. Neighbouring keys still share one leaf's 127 buckets. |
+| Any leaf widens when it is busy | On paper. One that has cooled is never split again, so it would slow scans for good. |
+| The last leaf widens when it fills quickly | On paper. "Quickly" depends on the machine. |
+| The last leaf widens when its buckets were fought over | Built. A retry marks its bucket in the byte that it writes anyway, so all processes count, and losses on other data do not. |
+
+Single runs of 2 or 3 s, on three nodes and four shared cores, from 625 threads, as shares of `Map`'s rate. Runs of one build differ by a third.
+
+| after each step | ascending: a thousand entries; many | skewed: likewise | slowest skewed insert |
+|---|---|---|---|
+| before, from above | 0.21; 0.10 | 0.71; 0.34 | |
+| the wide leaf | 0.85, 0.96; 0.50, 0.75 | 0.57, 0.42; 0.59, 0.72 | 0.9 to 1.9 s |
+| its new leaves take its own room, and sleepers stand aside | 0.89; 0.69 | 0.51; 0.61 | 1.5 s |
+| all inserts wait for a split, not only those that find no room | 0.82; 0.76 | 0.22; 0.49 | 2.5 s |
+| a try that stands aside gives up its place at the scheduler | 0.63, 0.84; 0.63 | 1.13, 1.07; 0.70 | 0.8 s |
+| the same, but only those with no room wait | 0.54, 0.95; 0.49 | 0.90, 0.86; 0.87 | 0.7 s |
+
+The guess for skewed keys had been conflicts in a few leaves. The slow log showed stalls of 500 ms instead. A coordinator lets 64 tries compete at the scheduler, those were asleep waiting for the split, and the splitter was the 65th.
+Taking the wide leaf's own room saves about 30 ms of allocating in each split, by the slow log. That and the wait of all inserts gain less than the noise of these runs. The wait stays because without it a splitter's read of the wide leaf took over 200 ms, behind other inserts' locks.
+
+[Performance](../../docs/reference/performance.md#the-ordered-map) has the whole table from 32 cores. Every median meets the aim, and three of the 72 runs do not. Two of those are ascending keys from 625 threads, whose p99 is 125 to 145 ms. The third is a lookup, in a minute when the host took 75 core-seconds.
+Left to try: widening by two steps at once, and a quicker split of the wide leaf.

@@ -4,6 +4,7 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -15,6 +16,7 @@ use crate::runner::{Lap, Pace, Report, Runner, commit_once, look, update};
 
 const GAP_BITS: u32 = 32;
 const SCAN_ENTRIES: u64 = 100;
+const CHECKERS: usize = 128;
 const CHECKS_PER_SECTION: usize = 500;
 
 /// The arguments of `holdfast bench map`.
@@ -105,15 +107,14 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     })?;
     let mut report = Report::new(&measured);
     report.set("load_ms", Report::ms(load_time));
-    for keys in inserted.lock().expect("nothing panics").chunks(CHECKS_PER_SECTION) {
-        let is_there =
-            |section: &mut Section, key: &u64| Ok(fits(*key, either!(map, |map| map.get(section, key))?));
-        if !look(space, |section| {
-            keys.iter().try_fold(true, |all, key| is_there(section, key).map(|it| all && it))
-        })? {
-            report.problems.push("a key that was inserted is not there".into());
-            break;
-        }
+    let inserted = inserted.lock().expect("nothing panics");
+    let checks: Result<Vec<bool>> = thread::scope(|scope| {
+        let shares = inserted.chunks(inserted.len().div_ceil(CHECKERS).max(1));
+        let checkers = Vec::from_iter(shares.map(|keys| scope.spawn(move || has_all(space, map, keys))));
+        checkers.into_iter().map(|checker| checker.join().expect("nothing panics")).collect()
+    });
+    if checks?.contains(&false) {
+        report.problems.push("a key that was inserted is not there".into());
     }
     if !options.keep {
         update(space, |section| {
@@ -124,6 +125,16 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
         })?;
     }
     Ok(report)
+}
+
+fn has_all(space: &Space, map: AnyMap, keys: &[u64]) -> Result<bool> {
+    let is_there =
+        |section: &mut Section, key: &u64| Ok(fits(*key, either!(map, |map| map.get(section, key))?));
+    keys.chunks(CHECKS_PER_SECTION).try_fold(true, |all, keys| {
+        look(space, |section| {
+            keys.iter().try_fold(all, |all, key| is_there(section, key).map(|it| all && it))
+        })
+    })
 }
 
 fn load(space: &Space, options: &Options, name: &str) -> holdfast::Result<AnyMap> {

@@ -2,12 +2,10 @@
 //!
 //! Nothing keeps them up to date. They only say where to look, and the node that is found there shows whether it is the right one.
 
-use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
+use std::sync::{Arc, PoisonError, RwLock, Weak};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-
-use crate::lock::lock;
 
 /// Enough for the index of about a billion small entries. Beyond it, all are dropped.
 const MAX_BYTES: usize = 64 << 20;
@@ -29,7 +27,18 @@ pub(crate) struct Hint {
 pub(crate) struct Hints {
     kept: RwLock<Kept>,
     /// By a hash of each leaf's header, which its split changes.
-    splits: Mutex<FxHashMap<u64, (Weak<()>, Instant)>>,
+    splits: RwLock<FxHashMap<u64, Split>>,
+}
+
+struct Split {
+    section: Weak<()>,
+    began: Instant,
+}
+
+impl Split {
+    fn is_under_way(&self) -> bool {
+        self.section.strong_count() > 0 && self.began.elapsed() < TIME_TO_SPLIT
+    }
 }
 
 #[derive(Default)]
@@ -43,12 +52,19 @@ impl Hints {
         self.kept.read().unwrap_or_else(PoisonError::into_inner).nodes.get(&node).cloned()
     }
 
-    /// Whether this section is the first of the process that wants to split the leaf. A section that has ended does not count.
-    pub fn is_first_to_split(&self, header_hash: u64, section: &Arc<()>) -> bool {
-        let (mut splits, now) = (lock(&self.splits), Instant::now());
-        splits.retain(|_, (splitter, began)| splitter.strong_count() > 0 && now < *began + TIME_TO_SPLIT);
-        let (splitter, _) = splits.entry(header_hash).or_insert((Arc::downgrade(section), now));
-        splitter.as_ptr() == Arc::as_ptr(section)
+    /// Makes this section the leaf's splitter, unless another is.
+    pub fn begin_split(&self, header_hash: u64, section: &Arc<()>) {
+        let mut splits = self.splits.write().unwrap_or_else(PoisonError::into_inner);
+        splits.retain(|_, split| split.is_under_way());
+        splits
+            .entry(header_hash)
+            .or_insert(Split { section: Arc::downgrade(section), began: Instant::now() });
+    }
+
+    pub fn is_split_by_another(&self, header_hash: u64, section: Option<&Arc<()>>) -> bool {
+        let splits = self.splits.read().unwrap_or_else(PoisonError::into_inner);
+        let is_anothers = |split: &Split| section.map(Arc::as_ptr) != Some(split.section.as_ptr());
+        splits.get(&header_hash).is_some_and(|split| split.is_under_way() && is_anothers(split))
     }
 
     pub fn keep(&self, node: Link, hint: Arc<Hint>) {

@@ -112,7 +112,7 @@ impl Display for Section {
         for Cause { object, fields, losses, waits, winners } in causes.iter().take(CAUSES_SHOWN) {
             let winner = |Winner { name: winner, writes, percent }: &Winner| {
                 let who = if winner == name { "itself".into() } else { quoted(winner) };
-                let whose = if *writes { who } else { format!("reads of {who}") };
+                let whose = if *writes || winner == name { who } else { format!("reads of {who}") };
                 if winners.len() == 1 { whose } else { format!("{whose} ({percent}%)") }
             };
             let mut winners = Vec::from_iter(winners.iter().take(WINNERS_SHOWN).map(winner)).join(", ");

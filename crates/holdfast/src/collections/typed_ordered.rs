@@ -13,6 +13,10 @@ use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Plain, Result, Section, block_on, fingerprint};
 
 /// A key of an [`OrderedMap`]: a number, or an array of them, which is compared from its first element on.
+#[diagnostic::on_unimplemented(
+    message = "an ordered map's key has a fixed size: a number, or an array of numbers",
+    note = "for text, pad it with zeros to an array such as `[u8; 24]`; a `StringMap` takes any length, in no order"
+)]
 pub trait OrderedKey: Plain {
     /// The type of its numbers.
     const ORDER: Order;

@@ -127,8 +127,12 @@ impl AsyncSection {
 
     /// Whether it is an ordinary writing section, whose try has changed nothing so far.
     pub(crate) fn is_plain_and_unchanged(&self) -> bool {
-        let is_special = self.is_read_only() || self.load.is_some() || self.in_executor.is_some();
-        !is_special && !self.attempt.has_changes()
+        self.is_plain() && !self.attempt.has_changes()
+    }
+
+    /// Whether it may write, and is neither a load nor a run in an executor.
+    pub(crate) fn is_plain(&self) -> bool {
+        !self.is_read_only() && self.load.is_none() && self.in_executor.is_none()
     }
 
     fn refuse_if_lent(&mut self, what: &str) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod tools;
+mod wide;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;

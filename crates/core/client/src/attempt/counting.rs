@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use holdfast_wire::contention::{Event, Record, Span};
 use holdfast_wire::message::BEAT_INTERVAL;
-use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES, each_line};
+use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES, each_line};
 use holdfast_wire::troubles::{SectionName, Trouble};
 
 use super::Try;
@@ -50,6 +50,11 @@ impl<P: Port> Try<P> {
         if let Some(name) = &self.section_name {
             self.shared.tally.count_trouble(name, count);
         }
+    }
+
+    /// Whether an earlier try of the section lost on one of these bytes' lines.
+    pub fn has_lost_in(&self, offset: u64, len: usize) -> bool {
+        Extent::split(offset, len as u64).any(|extent| self.history.has_lost_on(extent.into()))
     }
 
     pub(super) fn count_loss(&self, offset: u64) {

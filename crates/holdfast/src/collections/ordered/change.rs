@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rustc_hash::FxBuildHasher;
 
-use super::node::{Bucket, Level, Node, Tree, addr_of, link_in};
+use super::node::{Bucket, Level, Node, Tree, addr_of, link_in, width_of};
 use super::order::{Key, after, before};
 use super::search::Part;
 use crate::collections::handle::damaged;
@@ -28,8 +28,8 @@ fn is_sparse(level: Level, entries: &[u8]) -> bool {
 #[derive(Clone, Copy, PartialEq)]
 enum Shares {
     Even,
-    /// The last node gets what is left, since ascending keys will all go there.
-    Full,
+    /// The last node gets what is left, since ascending keys will all go there. It has this width.
+    Full(u8),
 }
 
 /// Where a key is in a node, or else where it would go.
@@ -40,7 +40,7 @@ pub(super) struct Place {
 
 impl Tree {
     pub async fn place(&self, section: &mut AsyncSection, node: &Node, key: &[u8]) -> Result<Place> {
-        let [one, other] = self.choices(self.level(node.height), key);
+        let [one, other] = self.choices(self.level_of(node), key);
         let one = self.read_bucket(section, node, one).await?;
         if let entry @ Some(_) = one.find(key) {
             return Ok(Place { bucket: one, entry });
@@ -48,7 +48,10 @@ impl Tree {
         let other = self.read_bucket(section, node, other).await?;
         let entry = other.find(key);
         let is_better = entry.is_some() || other.entries.len() < one.entries.len();
-        Ok(Place { bucket: if is_better { other } else { one }, entry })
+        let has_lost = one.has_beaten(section) || other.has_beaten(section);
+        let mut bucket = if is_better { other } else { one };
+        bucket.is_fought_over |= has_lost;
+        Ok(Place { bucket, entry })
     }
 
     /// Stores the entry, unless it is new and both its buckets are full.
@@ -71,18 +74,32 @@ impl Tree {
     }
 
     /// Stores an entry for which the leaf has no room.
-    ///
-    /// Only one split of a leaf can commit. Each section that lost would claim the whole leaf for its next try, and they would pass
-    /// one by one. So one that has nothing to lose sleeps until the split is done, and then begins afresh.
     pub async fn overflow(&self, section: &mut AsyncSection, leaf: &Node, entry: Vec<u8>) -> Result<()> {
-        let splitter = section.splitter.get_or_insert_default().clone();
-        if section.is_plain_and_unchanged()
-            && !section.space().0.hints.is_first_to_split(FxBuildHasher.hash_one(leaf), &splitter)
-            && section.wait_for_change(TIME_TO_SPLIT).await?
-        {
-            return Err(Error::Conflict(None));
+        if section.is_plain_and_unchanged() {
+            let splitter = section.splitter.get_or_insert_default().clone();
+            section.space().0.hints.begin_split(FxBuildHasher.hash_one(leaf), &splitter);
+            self.yield_to_split(section, leaf).await?;
         }
         self.put_all(section, 0, entry).await
+    }
+
+    /// If another section of this process is splitting the leaf, one that has nothing to lose sleeps until that is done, and then begins afresh.
+    ///
+    /// A split reads the whole leaf, so any insert would beat it. And only one split can commit: each that lost would claim the whole leaf
+    /// for its next try, and they would pass one by one.
+    pub async fn yield_to_split(&self, section: &mut AsyncSection, leaf: &Node) -> Result<()> {
+        let hints = &section.space().0.hints;
+        if section.is_plain_and_unchanged()
+            && hints.is_split_by_another(FxBuildHasher.hash_one(leaf), section.splitter.as_ref())
+        {
+            // The splitter may be in line behind this try.
+            section.attempt.stand_aside();
+            // Boxed, so that the rare path does not make every insert's future larger.
+            if Box::pin(section.wait_for_change(TIME_TO_SPLIT)).await? {
+                return Err(Error::Conflict(None));
+            }
+        }
+        Ok(())
     }
 
     /// Stores entries that are sorted and distinct.
@@ -109,7 +126,7 @@ impl Tree {
 
     /// Returns the entries that the parent must gain.
     async fn put_in(&self, section: &mut AsyncSection, node: Node, mut new: &[u8]) -> Result<Vec<u8>> {
-        let level = self.level(node.height);
+        let level = self.level_of(&node);
         // More would touch most of the buckets anyway.
         if new.len() / level.entry_bytes <= level.buckets / 2 {
             while let Some((entry, rest)) = new.split_at_checked(level.entry_bytes) {
@@ -123,8 +140,13 @@ impl Tree {
         if new.is_empty() {
             return Ok(Vec::new());
         }
-        let old = self.read_entries(section, &node).await?;
-        let shares = if after(&node.last).is_none() { Shares::Full } else { Shares::Even };
+        let body = self.read_body(section, &node).await?;
+        let shares = match after(&node.last) {
+            Some(_) => Shares::Even,
+            None if node.height == 0 => Shares::Full(self.next_width(&node, &body)),
+            None => Shares::Full(0),
+        };
+        let old = self.sorted(&node, &body)?;
         self.rebuild(section, node, self.merged(level, &old, new), shares).await
     }
 
@@ -146,7 +168,7 @@ impl Tree {
     }
 
     /// Gives these entries to the node, and to new ones after it. Returns the entries that the parent must gain for those.
-    /// The root keeps its address, so it hands all to new nodes, and rises above them.
+    /// The root keeps its address, so it hands all to new nodes, and rises above them. A wide leaf hands all on too, and is freed.
     async fn rebuild(
         &self,
         section: &mut AsyncSection,
@@ -154,22 +176,31 @@ impl Tree {
         mut entries: Vec<u8>,
         shares: Shares,
     ) -> Result<Vec<u8>> {
+        let mut room = self.vacate(section, node.link).await?;
         loop {
             let level = self.level(node.height);
+            let last_width = if let (Shares::Full(width), 0) = (shares, node.height) { width } else { 0 };
+            // Keys that are on their way lie a little below the highest, and must find the wide leaf too.
+            let kept = if last_width == 0 { 0 } else { self.wide_level(0, last_width).capacity() / 8 };
             let (mut rest, mut links, mut first) = (&entries[..], Vec::new(), node.first.clone());
             loop {
                 let count = rest.len() / level.entry_bytes;
+                let is_wide = kept > 0 && count <= kept + full_share(level) / 2 && first != node.first;
+                let width = if is_wide { last_width } else { 0 };
                 let share = match shares {
                     Shares::Even => count.div_ceil(count.div_ceil(full_share(level)).max(1)),
-                    Shares::Full => count.min(full_share(level)),
+                    Shares::Full(_) if is_wide => count,
+                    Shares::Full(_) => count.min(full_share(level)),
                 };
-                let (body, packed) = self.pack(level, &rest[..share * level.entry_bytes]);
+                let (body, packed) =
+                    self.pack(self.wide_level(node.height, width), &rest[..share * level.entry_bytes]);
                 rest = &rest[packed * level.entry_bytes..];
                 let next = rest.get(..self.key_bytes).map(Key::from_slice);
                 let last =
                     next.as_deref().map_or(Some(node.last.clone()), before).ok_or_else(|| unsorted(&node))?;
-                let stays = first == node.first && (node.link != self.root || next.is_none());
-                let link = if stays { node.link } else { self.allocate(section).await? };
+                let may_stay = width_of(node.link) == 0 && (node.link != self.root || next.is_none());
+                let stays = may_stay && first == node.first;
+                let link = if stays { node.link } else { self.allocate(section, width, &mut room).await? };
                 let part = Node { link, height: node.height, first, last };
                 self.write(section, &part, body)?;
                 if !stays {
@@ -194,7 +225,7 @@ impl Tree {
         bucket.store(section)?;
         // Nothing counts a leaf's entries. Both buckets are seldom empty unless it is sparse, and always if it is empty.
         if node.height == 0 && node.link != self.root && bucket.entries.is_empty() {
-            for index in self.choices(self.level(0), key) {
+            for index in self.choices(self.level_of(node), key) {
                 if !self.read_bucket(section, node, index).await?.entries.is_empty() {
                     return Ok(Some(taken));
                 }
@@ -211,7 +242,8 @@ impl Tree {
         if node.link == self.root {
             return self.lower_root(section, node, entries).await;
         }
-        if !is_sparse(self.level(height), &entries) {
+        // Reading a wide leaf is too dear to repeat, so that one is dealt out.
+        if width_of(node.link) == 0 && !is_sparse(self.level(height), &entries) {
             return Ok(());
         }
         let above = height.wrapping_add(1);

@@ -74,6 +74,7 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
 pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
     let (tree, key) = prepare(map, key, value)?;
     let leaf = tree.locate(section, &key, 0, Part::Buckets).await?;
+    tree.yield_to_split(section, &leaf).await?;
     let place = tree.place(section, &leaf, &key).await?;
     let entry = [&key[..], value].concat();
     let was_there = place.entry.is_some();
@@ -154,7 +155,7 @@ pub async fn has_node(section: &mut AsyncSection, map: &Handle, addr: Addr) -> R
     if section.inside(addr, tree.node_bytes).is_none() {
         return Ok(false);
     }
-    let link = [addr.0, section.load(Ptr::<u64>::at(addr)).await?];
+    let link = tree.link_to(section, addr).await?;
     let root = tree.expect_live(section).await?;
     match tree.read_header(section, link).await?.filter(|node| node.height <= root.height) {
         Some(node) => Ok(tree.locate(section, &node.first, node.height, Part::Header).await?.link == link),

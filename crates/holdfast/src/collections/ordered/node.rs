@@ -2,7 +2,10 @@
 //!
 //! A node's entries are not sorted. Each lies in one of two buckets that its key hashes to, so an insert reads the header and
 //! those two, and writes one. Leaves and index nodes differ only in their values, which in the index are links.
+//!
+//! Ascending keys all go to the last leaf, so that one may be *wide*: 4, 16 or 64 times as large as the others.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use holdfast_wire::space::LINE_BYTES;
@@ -16,10 +19,15 @@ use crate::hints::Link;
 use crate::{Addr, AsyncSection, Result, chance};
 
 const LINK_BYTES: usize = size_of::<Link>();
-/// Where a header has the tag, the height, and the first and last keys.
+/// Where a header has the tag, the height, the width, and the first and last keys.
 const TAG: Range<usize> = 0..8;
 const HEIGHT: usize = 8;
+const WIDTH: usize = 9;
 const KEYS: usize = 16;
+/// A node of width w is 4^w times as large. A link has the width in its address's low bits.
+pub(super) const MAX_WIDTH: u8 = 3;
+/// In a bucket's count: some section has lost a try there.
+const FOUGHT_OVER: u8 = 0x80;
 const MIN_BUCKET_ENTRIES: usize = 4;
 const MIN_BUCKETS: usize = 8;
 /// Wider nodes take more inserts at once, and make short scans dearer. See journal/decisions/ordered-map.md.
@@ -33,17 +41,18 @@ pub(super) struct Tree {
     pub key_bytes: usize,
     pub value_bytes: usize,
     pub header_bytes: usize,
-    /// Whole pages, so a node turns to zeros when it is freed.
+    /// Of a node that is not wide. Whole pages, so a node turns to zeros when it is freed.
     pub node_bytes: usize,
 }
 
-/// The shape of the nodes at one height.
+/// The shape of the nodes of one height and width.
 #[derive(Clone, Copy)]
 pub(super) struct Level {
     pub entry_bytes: usize,
     pub bucket_bytes: usize,
     pub buckets: usize,
     per_bucket: usize,
+    body_bytes: usize,
 }
 
 /// A node's header. It changes only when the node is split, merged or freed.
@@ -62,7 +71,11 @@ fn bucket_bytes(entry_bytes: usize) -> usize {
 }
 
 pub(super) fn addr_of([addr, _]: Link) -> Addr {
-    Addr(addr)
+    Addr(addr & !u64::from(MAX_WIDTH))
+}
+
+pub(super) fn width_of([addr, _]: Link) -> u8 {
+    addr as u8 & MAX_WIDTH
 }
 
 pub(super) fn link_in(entry: &[u8]) -> Link {
@@ -82,11 +95,25 @@ impl Tree {
         Ok(Tree { root: [map.addr, serial], order, key_bytes, value_bytes, header_bytes, node_bytes })
     }
 
+    /// Of the nodes that are not wide.
     pub fn level(&self, height: u8) -> Level {
+        self.wide_level(height, 0)
+    }
+
+    pub fn wide_level(&self, height: u8, width: u8) -> Level {
         let entry_bytes = self.key_bytes + if height == 0 { self.value_bytes } else { LINK_BYTES };
-        let bucket_bytes = bucket_bytes(entry_bytes);
-        let buckets = (self.node_bytes - self.header_bytes) / bucket_bytes;
-        Level { entry_bytes, bucket_bytes, buckets, per_bucket: (bucket_bytes - 1) / entry_bytes }
+        let (bucket_bytes, body_bytes) =
+            (bucket_bytes(entry_bytes), self.bytes_at(width) - self.header_bytes);
+        let (buckets, per_bucket) = (body_bytes / bucket_bytes, (bucket_bytes - 1) / entry_bytes);
+        Level { entry_bytes, bucket_bytes, buckets, per_bucket, body_bytes }
+    }
+
+    pub fn level_of(&self, node: &Node) -> Level {
+        self.wide_level(node.height, width_of(node.link))
+    }
+
+    fn bytes_at(&self, width: u8) -> usize {
+        self.node_bytes << (2 * width)
     }
 
     pub fn root_at(&self, height: u8) -> Node {
@@ -110,7 +137,7 @@ impl Tree {
     }
 
     pub fn whole(&self, node: Link) -> (Addr, usize) {
-        (addr_of(node), self.node_bytes)
+        (addr_of(node), self.bytes_at(width_of(node)))
     }
 
     pub fn header(&self, node: Link) -> (Addr, usize) {
@@ -126,7 +153,16 @@ impl Tree {
         let (first, rest) = header[KEYS..].split_at(self.key_bytes);
         let node =
             || Node { link, height: header[HEIGHT], first: first.into(), last: self.key_of(rest).into() };
-        (header[TAG] == link[1].to_le_bytes()).then(node)
+        let is_leaf_if_wide = header[WIDTH] == 0 || header[HEIGHT] == 0;
+        (header[TAG] == link[1].to_le_bytes() && header[WIDTH] == width_of(link) && is_leaf_if_wide)
+            .then(node)
+    }
+
+    /// The link that would lead to `addr`, if a node lies there.
+    pub async fn link_to(&self, section: &mut AsyncSection, addr: Addr) -> Result<Link> {
+        let mut header = [0; KEYS];
+        section.read(addr, &mut header).await?;
+        Ok([addr.0 | u64::from(header[WIDTH] & MAX_WIDTH), bytemuck::pod_read_unaligned(&header[TAG])])
     }
 
     pub async fn read_header(&self, section: &mut AsyncSection, link: Link) -> Result<Option<Node>> {
@@ -136,36 +172,60 @@ impl Tree {
     }
 
     pub async fn read_bucket(&self, section: &mut AsyncSection, node: &Node, index: usize) -> Result<Bucket> {
-        let level = self.level(node.height);
+        let level = self.level_of(node);
         let (addr, len) = self.bucket(node.link, level, index);
         let mut stored = vec![0; len];
         section.read(addr, &mut stored).await?;
         let entries = level.entries_in(&stored).ok_or_else(|| overfull(node))?.to_vec();
-        Ok(Bucket { addr, level, entries, stored })
+        Ok(Bucket { addr, level, entries, is_fought_over: stored[0] & FOUGHT_OVER != 0, stored })
     }
 
-    /// All its entries, in order. Any change to the node then conflicts with the try.
-    pub async fn read_entries(&self, section: &mut AsyncSection, node: &Node) -> Result<Vec<u8>> {
-        let mut body = vec![0; self.node_bytes - self.header_bytes];
+    /// All its buckets. Any change to the node then conflicts with the try.
+    pub async fn read_body(&self, section: &mut AsyncSection, node: &Node) -> Result<Vec<u8>> {
+        let mut body = vec![0; self.level_of(node).body_bytes];
         section.read(addr_of(node.link) + self.header_bytes as u64, &mut body).await?;
-        self.sorted(node, &body).ok_or_else(|| overfull(node))
+        Ok(body)
     }
 
-    pub fn sorted(&self, node: &Node, body: &[u8]) -> Option<Vec<u8>> {
-        let level = self.level(node.height);
+    /// All its entries, in order.
+    pub async fn read_entries(&self, section: &mut AsyncSection, node: &Node) -> Result<Vec<u8>> {
+        self.sorted(node, &self.read_body(section, node).await?)
+    }
+
+    /// In no order, and with their links disguised.
+    pub fn entries_in<'a>(&self, node: &Node, body: &'a [u8]) -> Result<Vec<&'a [u8]>> {
+        let level = self.level_of(node);
         let mut entries = Vec::with_capacity(level.capacity());
         for bucket in body.chunks_exact(level.bucket_bytes) {
-            entries.extend(level.entries_in(bucket)?.chunks_exact(level.entry_bytes));
+            entries.extend(
+                level.entries_in(bucket).ok_or_else(|| overfull(node))?.chunks_exact(level.entry_bytes),
+            );
         }
-        entries.sort_unstable();
+        Ok(entries)
+    }
+
+    pub fn sorted(&self, node: &Node, body: &[u8]) -> Result<Vec<u8>> {
+        let mut entries = self.entries_in(node, body)?;
+        entries.sort_unstable_by(|one, other| compare(one, other));
         let mut entries = entries.concat();
-        entries.chunks_exact_mut(level.entry_bytes).for_each(|entry| node.disguise(entry));
-        Some(entries)
+        entries.chunks_exact_mut(self.level_of(node).entry_bytes).for_each(|entry| node.disguise(entry));
+        Ok(entries)
+    }
+
+    /// The width for the leaf that takes over from this last one, by the share of its buckets that were fought over.
+    pub fn next_width(&self, leaf: &Node, body: &[u8]) -> u8 {
+        let (level, width) = (self.level_of(leaf), width_of(leaf.link));
+        let fought_over = body.chunks_exact(level.bucket_bytes).filter(|it| it[0] & FOUGHT_OVER != 0).count();
+        match fought_over * 16 / level.buckets {
+            0 => width.saturating_sub(1),
+            1..8 => width,
+            _ => MAX_WIDTH.min(width + 1),
+        }
     }
 
     /// A node's buckets with as many of these entries as fit, from the first on, and their number.
     pub fn pack(&self, level: Level, entries: &[u8]) -> (Vec<u8>, usize) {
-        let mut body = vec![0; self.node_bytes - self.header_bytes];
+        let mut body = vec![0; level.body_bytes];
         for (packed, entry) in entries.chunks_exact(level.entry_bytes).enumerate() {
             let [one, other] =
                 self.choices(level, self.key_of(entry)).map(|index| index * level.bucket_bytes);
@@ -182,7 +242,7 @@ impl Tree {
 
     /// Replaces the whole node. `body` is from [`Tree::pack`].
     pub fn write(&self, section: &mut AsyncSection, node: &Node, mut body: Vec<u8>) -> Result<()> {
-        let level = self.level(node.height);
+        let level = self.level_of(node);
         for bucket in body.chunks_exact_mut(level.bucket_bytes) {
             let count = usize::from(bucket[0]);
             bucket[1..]
@@ -193,13 +253,41 @@ impl Tree {
         let mut stored = vec![0; self.header_bytes];
         stored[TAG].copy_from_slice(&node.link[1].to_le_bytes());
         stored[HEIGHT] = node.height;
+        stored[WIDTH] = width_of(node.link);
         stored[KEYS..][..2 * self.key_bytes].copy_from_slice(&[&node.first[..], &node.last].concat());
         stored.append(&mut body);
         section.write(addr_of(node.link), &stored)
     }
 
-    pub async fn allocate(&self, section: &mut AsyncSection) -> Result<Link> {
-        Ok([section.alloc(self.node_bytes, Addr::NULL).await?.0, chance::unshared().max(1)])
+    /// Frees the node if it is wide. Returns the room that it leaves for others.
+    pub async fn vacate(&self, section: &mut AsyncSection, node: Link) -> Result<Range<u64>> {
+        if width_of(node) == 0 {
+            return Ok(0..0);
+        }
+        let (addr, len) = self.whole(node);
+        // A load's own blocks need not turn to zeros.
+        section.write(addr, &[0; TAG.end])?;
+        section.free(addr).await?;
+        Ok(if section.is_plain() { addr.0..addr.0 + len as u64 } else { 0..0 })
+    }
+
+    /// Finding a place takes round trips, while others wait for the split. So it takes one from `room` if it can.
+    pub async fn allocate(
+        &self,
+        section: &mut AsyncSection,
+        width: u8,
+        room: &mut Range<u64>,
+    ) -> Result<Link> {
+        let (len, next) = (self.bytes_at(width), Addr(room.start));
+        let addr = if width == 0 && !room.is_empty() {
+            room.start += len as u64;
+            section.alloc_at(next, len).await.map(|()| next)?
+        } else {
+            // The block may land in it.
+            *room = 0..0;
+            section.alloc(len, Addr::NULL).await?
+        };
+        Ok([addr.0 | u64::from(width), chance::unshared().max(1)])
     }
 }
 
@@ -210,7 +298,7 @@ impl Level {
     }
 
     fn entries_in(self, bucket: &[u8]) -> Option<&[u8]> {
-        bucket[1..].get(..usize::from(bucket[0]) * self.entry_bytes)
+        bucket[1..].get(..usize::from(bucket[0] & !FOUGHT_OVER) * self.entry_bytes)
     }
 }
 
@@ -234,6 +322,15 @@ impl Node {
     }
 }
 
+/// As byte strings. Their first eight bytes mostly decide, and need no call of `memcmp`.
+pub(super) fn compare(one: &[u8], other: &[u8]) -> Ordering {
+    let start = |bytes: &[u8]| bytes.first_chunk().copied().map(u64::from_be_bytes);
+    match start(one).zip(start(other)) {
+        Some((one, other)) if one != other => one.cmp(&other),
+        _ => one.cmp(other),
+    }
+}
+
 fn overfull(node: &Node) -> crate::Error {
     damaged(addr_of(node.link), "counts more entries than fit")
 }
@@ -243,6 +340,7 @@ pub(super) struct Bucket {
     addr: Addr,
     level: Level,
     pub entries: Vec<u8>,
+    pub is_fought_over: bool,
     stored: Vec<u8>,
 }
 
@@ -254,13 +352,21 @@ impl Bucket {
         Some(index * bytes..(index + 1) * bytes)
     }
 
+    /// Whether an earlier try of this section lost there.
+    pub fn has_beaten(&self, section: &AsyncSection) -> bool {
+        let bytes = self.level.bucket_bytes;
+        section.tries() > 1
+            && section.inside(self.addr, bytes).is_some_and(|at| section.attempt.has_lost_in(at, bytes))
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.len() == self.level.per_bucket * self.level.entry_bytes
     }
 
     pub fn store(&self, section: &mut AsyncSection) -> Result<()> {
         let count = (self.entries.len() / self.level.entry_bytes) as u8;
-        let bytes = [&[count], &self.entries[..]].concat();
+        let bytes =
+            [&[count | if self.is_fought_over { FOUGHT_OVER } else { 0 }], &self.entries[..]].concat();
         section.write_changes(self.addr, &self.stored[..bytes.len()], &bytes)
     }
 }

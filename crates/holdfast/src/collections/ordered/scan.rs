@@ -5,7 +5,7 @@
 use std::ops::Bound;
 
 use super::change::unsorted;
-use super::node::{Node, Tree, addr_of, link_in};
+use super::node::{Node, Tree, addr_of, compare, link_in};
 use super::order::{Key, after, before};
 use super::search::Part;
 use crate::collections::handle::{Contents, Handle};
@@ -56,13 +56,18 @@ pub async fn range(
         }
         fetched -= 1;
         let leaf = tree.locate(section, &key, 0, Part::Whole).await?;
-        let entries = tree.read_entries(section, &leaf).await?;
-        let mut entries = Vec::from_iter(entries.chunks_exact(level.entry_bytes));
-        entries.retain(|entry| (&low[..]..=&high[..]).contains(&tree.key_of(entry)));
-        if !is_ascending {
-            entries.reverse();
+        let body = tree.read_body(section, &leaf).await?;
+        let mut entries = tree.entries_in(&leaf, &body)?;
+        entries.retain(|entry| {
+            compare(&low, tree.key_of(entry)).is_le() && compare(tree.key_of(entry), &high).is_le()
+        });
+        let in_order =
+            |one: &&[u8], other: &&[u8]| if is_ascending { compare(one, other) } else { compare(other, one) };
+        if entries.len() > wanted {
+            entries.select_nth_unstable_by(wanted, in_order);
+            entries.truncate(wanted);
         }
-        entries.truncate(wanted);
+        entries.sort_unstable_by(in_order);
         wanted -= entries.len();
         found.extend(entries.concat());
         next = if is_ascending { after(&leaf.last) } else { before(&leaf.first) };

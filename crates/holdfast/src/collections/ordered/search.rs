@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::node::{Node, Tree, addr_of, link_in};
+use super::node::{Node, Tree, addr_of, link_in, width_of};
 use crate::collections::handle::damaged;
 use crate::hints::{Hint, Link};
 use crate::space::witnesses::was_destroyed;
@@ -39,8 +39,13 @@ impl Tree {
         height: u8,
         part: Part,
     ) -> Result<Node> {
-        for source in [Source::Hints, Source::Glances, Source::Reads] {
+        let mut astray = None;
+        // Another thread may have renewed the hints while this one followed them.
+        for source in [Source::Hints, Source::Hints, Source::Glances, Source::Reads] {
             let Some(link) = self.descend(section, key, height, source).await? else { continue };
+            if astray.replace(link) == Some(link) && source == Source::Hints {
+                continue;
+            }
             let (ranges, count) = self.ranges(link, key, height, part);
             section.prefetch(&ranges[..count]).await?;
             let node = self.read_header(section, link).await?;
@@ -98,7 +103,7 @@ impl Tree {
             Part::Header => ([self.header(node); 3], 1),
             Part::Whole => ([self.whole(node); 3], 1),
             Part::Buckets => {
-                let level = self.level(height);
+                let level = self.wide_level(height, width_of(node));
                 let [one, other] = self.choices(level, key).map(|index| self.bucket(node, level, index));
                 ([self.header(node), one, other], 3)
             }
@@ -180,7 +185,7 @@ impl Tree {
             for (index, bucket) in body.chunks_exact_mut(level.bucket_bytes).enumerate() {
                 look(section, self.bucket(link, level, index).0, bucket, source).await?;
             }
-            let Some(entries) = self.sorted(&node, body) else { return Ok(None) };
+            let Ok(entries) = self.sorted(&node, body) else { return Ok(None) };
             hint.entries = entries;
         }
         let hint = Arc::new(hint);
@@ -213,7 +218,8 @@ impl Tree {
     /// A glance may have found anything.
     fn child(&self, section: &AsyncSection, hint: &Hint, place: usize) -> Option<Link> {
         let link = link_in(hint.entries.chunks_exact(self.level(1).entry_bytes).nth(place)?);
-        section.inside(addr_of(link), self.node_bytes).map(|_| link)
+        let (addr, len) = self.whole(link);
+        section.inside(addr, len).filter(|_| hint.height == 1 || width_of(link) == 0).map(|_| link)
     }
 }
 

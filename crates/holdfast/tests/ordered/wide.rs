@@ -1,0 +1,83 @@
+//! The last leaf, which widens while ascending keys fight over it.
+
+use crate::*;
+
+/// Few fit in a leaf, so it soon reaches its greatest width.
+const WORDS: usize = 128;
+
+fn largest_node(space: &Space) -> u64 {
+    space.run_read_only(Section::allocations).unwrap().iter().map(|block| block.len).max().unwrap()
+}
+
+/// Appends keys. The section loses a try on each bucket, to another attachment.
+fn fight(spaces: &[Space; 2], map: OrderedMap<u32, [u64; WORDS]>, model: &mut Model<WORDS>) {
+    let key = model.last_key_value().map_or(0, |(key, _)| key + 1);
+    let mut loser = spaces[key as usize % 2].begin().unwrap();
+    map.get(&mut loser, &key).unwrap();
+    run(&spaces[1 - key as usize % 2], |section| map.insert(section, &key, &[0; WORDS]));
+    let value = [u64::from(key); WORDS];
+    while map.insert(&mut loser, &key, &value).and_then(|_| loser.commit()).is_err() {
+        loser.retry().unwrap();
+    }
+    model.insert(key, value);
+}
+
+#[test]
+fn a_leaf_that_is_fought_over_widens_and_agrees_with_a_model() {
+    let (cluster, space) = start();
+    let spaces = [space.clone(), attach(&cluster)];
+    let before = allocated(&space);
+    let (map, mut model) = (run(&space, OrderedMap::create), Model::new());
+    let narrow = largest_node(&space);
+    let mut rng =
+        StdRng::seed_from_u64(std::env::var("ORDERED_SEED").map_or(0, |seed| seed.parse().unwrap()));
+    for (round, times) in [4, 4, 4, 4, 4, 4, 16, 4, 4, 4, 16, 64].into_iter().enumerate() {
+        while largest_node(&space) < narrow * times {
+            (0..4).for_each(|_| fight(&spaces, map, &mut model));
+            assert!(model.len() < 20_000, "the leaf does not widen");
+        }
+        // In plain sections and in loads: appending in bulk, removing from the top, or anything at all.
+        let (top, seed) = (*model.last_key_value().unwrap().0, rng.random());
+        let mut body = |section: &mut Section| {
+            let (mut model, mut rng) = (model.clone(), StdRng::seed_from_u64(seed));
+            let last = Vec::from_iter(model.iter().rev().take(9).map(|(&key, &value)| (key, value)));
+            assert_eq!(map.range_back(section, .., 9)?, last);
+            match round / 2 % 3 {
+                0 => {
+                    for part in [1..50, 50..60, 60..200] {
+                        let batch = Vec::from_iter(part.map(|nth| (top + nth, [seed; WORDS])));
+                        map.insert_many(section, &batch)?;
+                        model.extend(batch);
+                    }
+                }
+                1 => {
+                    for key in (0..=top).rev().take(40) {
+                        assert_eq!(map.remove(section, &key)?, model.remove(&key));
+                    }
+                }
+                _ => {}
+            }
+            let trial = Trial { map, keys: top + 300, key_of: |nth| nth };
+            (0..6)
+                .try_for_each(|step| trial.step(section, &mut model, &mut rng, step % 2 == 0))
+                .map(|()| model)
+        };
+        model = if round % 2 == 0 { space.run(&mut body) } else { space.load(&mut body) }.unwrap();
+        for space in &spaces {
+            assert!(
+                space.run_read_only(|section| map.entries(section)).unwrap().into_iter().eq(model.clone())
+            );
+        }
+        assert_eq!(&allocated(&space) - &before, BTreeSet::from_iter(run(&space, |it| map.allocations(it))));
+    }
+    // With nobody to fight, it narrows again.
+    let top = *model.last_key_value().unwrap().0;
+    for first in (top + 1..).step_by(1000).take(5) {
+        run(&space, |section| {
+            map.insert_many(section, &Vec::from_iter((first..first + 1000).map(|key| (key, [0; WORDS]))))
+        });
+    }
+    assert_eq!(largest_node(&space), narrow);
+    run(&space, |section| map.destroy(section));
+    assert_eq!(allocated(&space), before);
+}
