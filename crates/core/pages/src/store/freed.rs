@@ -61,7 +61,7 @@ impl PageStore {
 
     /// Notes a page, as another replica or home has.
     pub fn note_freed(&mut self, page: PageNo) {
-        if self.pages.get(page).is_held() && self.freed.pages.insert(page) {
+        if self.freed.pages.insert(page) {
             self.freed.noted_count += 1;
         }
     }
@@ -114,7 +114,7 @@ impl PageStore {
                 continue;
             }
             match shelves.described_by(offset + start as u64) {
-                Some(data) if is_clear => self.note_freed(data),
+                Some(data) if is_clear && self.pages.get(data).is_held() => self.note_freed(data),
                 Some(data) => self.forget_freed(data),
                 None => {}
             }

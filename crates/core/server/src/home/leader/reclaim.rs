@@ -138,7 +138,6 @@ impl Leader {
                 let home = cx.view.home_of(page);
                 if home != self.home {
                     handed.entry(home).or_default().push(page);
-                    state.pages.forget_freed(page);
                 }
                 continue;
             }
@@ -163,7 +162,7 @@ impl Leader {
             tell(home, Reclaim::Ask { asker: self.home, time, pages }, cx);
         }
         for (home, pages) in handed {
-            tell(home, Reclaim::Freed(pages), cx);
+            tell(home, Reclaim::Freed(self.home, pages), cx);
         }
         self.zero_dead(&dead, state, cx);
         is_pending
@@ -228,7 +227,19 @@ impl Leader {
         let is_data =
             |page: &PageNo| Extent::whole(*page).is_valid() && !shelves.border.is_of_books(page * PAGE);
         match message {
-            Reclaim::Freed(pages) => pages.into_iter().for_each(|page| state.pages.note_freed(page)),
+            // Only this leader has these notes, so the former home must keep its own until they have served.
+            Reclaim::Freed(former, mut pages) => {
+                pages.retain(|&page| Extent::whole(page).is_valid() && self.serves(page, state));
+                let is_settled =
+                    |&page: &PageNo| matches!(self.judge(shelves, page, Time::MAX, state), Ok(Verdict::Live));
+                let (settled, open): (Vec<_>, Vec<_>) = pages.into_iter().partition(is_settled);
+                open.into_iter().for_each(|page| state.pages.note_freed(page));
+                tell(former, Reclaim::Settled(settled), cx);
+            }
+            Reclaim::Settled(mut pages) => {
+                pages.retain(|&page| !self.serves(page, state));
+                pages.into_iter().for_each(|page| state.pages.forget_freed(page));
+            }
             Reclaim::Ask { asker, time, pages } if !self.clock.is_wild(time, cx) => {
                 self.clock.raise(time);
                 let (mut bare, mut covered) = (Vec::new(), Vec::new());
