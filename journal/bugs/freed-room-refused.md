@@ -14,4 +14,4 @@ tests: [`nor_is_freed_room_refused_to_a_second_try`](../../testing/sim/tests/sui
 **Cause.** One run was traced. The section's first try was refused as stale at one home. Its second came 1 ms later, and another home refused that for lack of room.
 Probably the first try's pages were still reserved or claimed, so that the section was counted twice. That has not been confirmed, and the workaround has not been tried.
 
-**Test.** `room::nor_is_freed_room_refused_to_a_second_try` runs that last seed, since none of 18 others showed it. It is expected to fail, but a change of the protocol may make it miss the race.
+**Test.** `room::nor_is_freed_room_refused_to_a_second_try` runs that last seed. None of 18 others showed it at first, and 8 of 48 did later. It is expected to fail, but a change of the protocol may make it miss the race.

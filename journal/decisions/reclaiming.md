@@ -16,6 +16,7 @@ Only the last was built. The others were weighed on paper.
 
 ## What makes a page dead
 Zero entries are not enough: a large block has none, and only a mark says that it covers the run. After a slot's move that mark may be at another home, which is then asked, at level 3.
+The notes of a moved slot stay with its former home until the new one has settled them. At first they were handed over once, and 2 of 192 churned clusters kept a page; none of 384 has since.
 A restore writes data before books, so nothing is reclaimed during one.
 
 A start could find dead pages by itself, since it reads them all. But it cannot tell a freed block from data that a program has placed by hand. So checkpoints carry the notes, and
