@@ -6,7 +6,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use bytes::Bytes;
 use holdfast_wire::GroupId;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, FileId, Record, Remains, Replay};
+use holdfast_wire::disk::{Entry, FileId, LentDisk, Record, Remains, Replay};
 use holdfast_wire::space::PageNo;
 
 /// Steps are handed over in parcels of about this size. The parcels in between outlast one read of the disk.
@@ -65,6 +65,10 @@ impl Relay<'_> {
 
 #[deny(clippy::missing_trait_methods, reason = "a default would keep something from the node")]
 impl Replay for Relay<'_> {
+    fn lend_disk(&mut self, disk: LentDisk) {
+        self.pass(0, move |into| into.lend_disk(disk));
+    }
+
     fn end_is_unknown(&mut self) {
         self.pass(0, |into| into.end_is_unknown());
     }

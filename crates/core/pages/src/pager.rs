@@ -50,6 +50,8 @@ pub struct Residency {
     pub has_images: bool,
     /// It has yet to drop the patches that its new checkpoint has.
     pub has_just_folded: bool,
+    /// Where its cold pages are read from.
+    pub base: Option<FileId>,
 }
 
 impl Residency {
@@ -159,6 +161,8 @@ pub struct Pager {
     ports: Mutex<Vec<Weak<Port>>>,
     reads: FxHashMap<u64, Read>,
     tickets: u64,
+    /// Files that only a store needs, since no base in the log names them.
+    spills: Vec<(Weak<Port>, FileId)>,
 }
 
 impl Pager {
@@ -200,6 +204,24 @@ impl Pager {
     /// Whether a page's image has failed to be read several times over. Whoever needs that page waits for good.
     pub fn has_unreadable_page(&self) -> bool {
         self.signals.has_unreadable_page.load(Relaxed)
+    }
+
+    /// The store reads its cold pages from this file, which nothing else needs.
+    pub fn note_spill(&mut self, port: &Arc<Port>, file: FileId) {
+        self.spills.push((Arc::downgrade(port), file));
+    }
+
+    /// Whether the store has such a file.
+    pub fn has_spill_of(&self, port: &Port) -> bool {
+        self.spills.iter().any(|&(_, file)| port.residency().base == Some(file))
+    }
+
+    /// Deletes those that their stores have left.
+    pub fn discard_spills(&mut self, mut submit: impl FnMut(DiskOp)) {
+        let is_left = |(port, file): &mut (Weak<Port>, FileId)| {
+            port.upgrade().is_none_or(|port| port.residency().base != Some(*file))
+        };
+        self.spills.extract_if(.., is_left).for_each(|(_, file)| submit(DiskOp::Discard { file }));
     }
 
     /// Submits the reads that the stores have asked for. Each must be answered by [`Pager::deliver`].

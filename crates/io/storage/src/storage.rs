@@ -4,9 +4,8 @@ use std::io::ErrorKind::StorageFull;
 use std::sync::Arc;
 
 use holdfast_wire::Now;
-use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
+use holdfast_wire::disk::{DiskEvent, DiskOp, LentDisk, Replay};
 use holdfast_wire::trust::DirectoryId;
-use parking_lot::Mutex;
 
 use crate::budget::Config;
 use crate::checkpoint::{self, Checkpoints};
@@ -16,7 +15,7 @@ use crate::end::Recorder;
 use crate::error::{Doing, Result};
 use crate::identity::Identity;
 use crate::keeper::Keeper;
-use crate::ledger::{Ledger, Meter, Segment};
+use crate::ledger::{Ledger, Meter, Segment, SharedLedger};
 use crate::log::{Head, Log};
 use crate::names::{Directory, Listing, Name, SegmentNumber, UNFINISHED};
 use crate::page_reader::PageReader;
@@ -70,9 +69,13 @@ impl Storage {
         let reading = directory.for_a_start();
         let deferred = defer(&reading, &listing, most_bytes, into)?;
         let is_replaying = deferred.is_some();
+        let shared = SharedLedger::default();
         let Replayed { catalogue, holes, tail, known, earlier } = match deferred {
             Some(outlined) => outlined,
-            None => replay(&reading, &listing, into)?,
+            None => {
+                into.lend_disk(lend(&directory, &shared));
+                replay(&reading, &listing, into)?
+            }
         };
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
@@ -158,7 +161,11 @@ impl Storage {
         let lacks_a_frame = matches!(tail, Tail::Unused | Tail::At(START));
         ledger.owed_frames = ledger.owed_frames.max(lacks_a_frame.into());
         let head = head.filter(|_| ledger.recorder.is_some());
-        let ledger = Arc::new(Mutex::new(ledger));
+        let mut lent = shared.lock();
+        ledger.checkpoint_bytes.append(&mut lent.checkpoint_bytes);
+        *lent = ledger;
+        drop(lent);
+        let ledger = shared;
         let mut log = Log::new(directory.clone(), ledger.clone(), head, leftovers);
         let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
         if tail == Tail::Unused {
@@ -221,6 +228,21 @@ impl Storage {
             }
         }
     }
+}
+
+/// The start does not depend on a file that is written this way, so any error only fails that file.
+fn lend(directory: &Directory, ledger: &SharedLedger) -> LentDisk {
+    let mut checkpoints = Checkpoints::new(directory.clone(), ledger.clone());
+    let page_reader = PageReader::new(directory.clone(), ledger.clone());
+    Box::new(move |op| match op {
+        DiskOp::Chunk { file, .. } | DiskOp::Seal { file } | DiskOp::Discard { file } => {
+            checkpoints.perform(op).unwrap_or_else(|error| {
+                tracing::warn!(%error, "the start cannot spill pages");
+                Some(DiskEvent::FileFailed { file })
+            })
+        }
+        _ => Some(page_reader.perform(op)),
+    })
 }
 
 /// Makes a log's end record durable, and removes all that lies behind its end, up to the next log. None of that was reported.

@@ -35,7 +35,7 @@ pub struct Drive {
     /// None begins before this.
     pub(super) replay_from: Micros,
     /// The last replay has failed, so the next start defers none.
-    pub(super) replays_first: bool,
+    pub replays_first: bool,
     /// The steps that were asked for; the first is under way.
     replay_ops: VecDeque<DiskOp>,
     /// How many reads of cold pages it can do.

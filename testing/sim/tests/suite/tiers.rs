@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use holdfast_client::{Failure, Mode};
-use holdfast_known::known_issue;
 use holdfast_sim::world::Death;
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
@@ -381,18 +380,68 @@ fn overwrite_during_replay() -> Scene {
 fn a_second_death_stops_nothing_late_in_a_cold_nodes_replay() {
     let mut scene = overwrite_during_replay();
     scene.world.kill(Peer::Node(0), Death::Killed);
-    let stored = scene.store(0..STEP);
-    known_issue("cold-replayer-stays-behind", "the homes wait", || {
-        assert_eq!(stored, Ok(()), "the homes wait")
-    });
+    assert_eq!(scene.store(0..STEP), Ok(()), "the homes wait");
 }
 
-/// It cannot fold until its replay has ended, so every start after it must hold all that it has logged meanwhile.
 #[test]
-fn a_replaying_node_logs_no_more_than_its_memory_can_replay() {
+fn a_node_replays_more_changes_than_its_memory_holds() {
     let mut scene = overwrite_during_replay();
     scene.world.drive(2).stalls_replay = false;
     scene.await_agreement();
     scene.assert_within_memory();
     scene.assert_whole(0..PAGES);
+}
+
+fn checkpoint_files(world: &World, node: NodeId) -> usize {
+    world.disk(node).list().unwrap().iter().filter(|(name, _)| name.starts_with("checkpoint")).count()
+}
+
+/// The newest writes are only in the log of node 2, which must start, and replay first.
+#[test]
+fn a_start_that_replays_first_spills_too_and_leaves_no_spill_behind() {
+    let mut scene = overwrite_during_replay();
+    let files = checkpoint_files(&scene.world, 2);
+    scene.world.kill(Peer::Node(2), Death::PowerLoss);
+    scene.world.drive(2).stalls_replay = false;
+    scene.world.drive(2).replays_first = true;
+    scene.world.start(2);
+    assert!(checkpoint_files(&scene.world, 2) > files);
+    scene.await_agreement();
+    scene.assert_within_memory();
+    // One may be kept as a spare.
+    assert!(scene.world.run_until(10 * SECOND, |world| checkpoint_files(world, 2) <= files + 1));
+    scene.world.kill(Peer::Node(0), Death::PowerLoss);
+    scene.assert_whole(0..PAGES);
+}
+
+#[test]
+fn a_node_that_loses_power_again_and_again_in_mid_spill_loses_nothing() {
+    let mut scene = overwrite_during_replay();
+    let files = checkpoint_files(&scene.world, 2);
+    scene.world.drive(2).stalls_replay = false;
+    for more_files in 1..3 {
+        assert!(scene.world.run_until(20 * SECOND, |world| checkpoint_files(world, 2) >= files + more_files));
+        assert!(scene.world.node(2).unwrap().is_replaying());
+        scene.world.kill(Peer::Node(2), Death::PowerLoss);
+        scene.world.start(2);
+    }
+    scene.await_agreement();
+    scene.assert_whole(0..PAGES);
+}
+
+/// The entries that it has missed lead through more pages than its memory holds.
+#[test]
+fn a_cold_node_that_has_missed_entries_votes_before_it_has_replayed_any_page() {
+    let mut scene = Scene::empty(Setup { replay_step: Some(5 * MILLI), ..setup() });
+    assert_eq!(scene.fill(4 * WARM_PAGES), 4 * WARM_PAGES);
+    scene.fold_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.count_up();
+    scene.world.drive(2).stalls_replay = true;
+    scene.world.start(2);
+    assert!(scene.world.run_until(2 * SECOND, |it| it.node(2).unwrap().replaying_voters().count() == 4));
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    let killed_at = scene.world.now();
+    assert_eq!(scene.store(0..3 * STEP), Ok(()));
+    assert!(scene.world.now() < killed_at + 2 * SECOND);
 }

@@ -406,6 +406,7 @@ impl Pages {
             cached_lines: sums.cached_lines,
             has_images: self.tier.is_some(),
             has_just_folded: self.tier.as_ref().is_some_and(|tier| tier.review.is_some()),
+            base: self.tier.as_ref().and_then(|tier| tier.images.base()),
         };
         self.port.report(residency);
     }

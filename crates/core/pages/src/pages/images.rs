@@ -134,6 +134,10 @@ impl Images {
         self.sums
     }
 
+    pub fn base(&self) -> Option<FileId> {
+        self.checkpoints.base.map(|base| base.file)
+    }
+
     pub fn shelf(&self, page: PageNo) -> Option<&Shelf> {
         Some(&self.runs.get(page / PAGES_PER_RUN)?[(page % PAGES_PER_RUN) as usize])
     }

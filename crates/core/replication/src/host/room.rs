@@ -208,8 +208,6 @@ pub struct Room {
     paging: Option<Paging>,
     /// Some data was turned down until the disk has been measured.
     awaits_measure: bool,
-    /// The entries that its replicas have logged while they replayed.
-    unreplayed_bytes: u64,
 }
 
 impl Room {
@@ -227,7 +225,6 @@ impl Room {
             awaits_freed: false,
             paging: None,
             awaits_measure: false,
-            unreplayed_bytes: 0,
         }
     }
 
@@ -736,10 +733,18 @@ impl<S> Host<S> {
         })
     }
 
-    /// Takes room for entries that lead through so many pages, though the group has since shrunk.
-    pub(crate) fn pass_through(&mut self, group: GroupId, pages: u64) -> Result<(), Shortage> {
+    /// Takes room for entries that lead through so many pages, though the group has since shrunk. A replica that `is_replaying`
+    /// only logs them, and applies them as its memory allows.
+    pub(crate) fn pass_through(
+        &mut self,
+        group: GroupId,
+        pages: u64,
+        is_replaying: bool,
+    ) -> Result<(), Shortage> {
         self.room.check_memory(group, pages, Taker::Essential)?;
-        self.room.check_passage(group, pages)?;
+        if !is_replaying {
+            self.room.check_passage(group, pages)?;
+        }
         self.room.note_peak(group, pages);
         Ok(())
     }

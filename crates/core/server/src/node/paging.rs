@@ -2,6 +2,7 @@
 
 mod gauge;
 mod shares;
+mod spill;
 mod start;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ impl Node {
     /// At each tick.
     pub(super) fn tend_pages(&mut self) {
         self.cx.shared.pager.tick();
+        let disk = &mut self.cx.disk;
+        self.cx.shared.pager.discard_spills(|op| disk.submit(op));
+        self.advance_replay();
         let homes = self.replicas.survey().filter_map(|(_, replica)| replica.machine.as_home());
         if homes.fold(false, |has_work, home| home.state.tend_pages() | has_work) {
             self.note_work();
@@ -46,18 +50,23 @@ impl Node {
                 residency: port.residency(),
                 leads: replica.is_some_and(|replica| replica.leading().is_some()),
                 can_fold: replica.is_some_and(|replica| replica.takes_checkpoints(&self.cx)),
+                is_spilled: self.cx.shared.pager.has_spill_of(port),
             }
         });
         let stores = Vec::from_iter(stores);
         if exceeds_warm_limit(&stores, &self.cx) {
             self.disk_gauge.take_as_fast();
         }
-        let most_lines = share_memory(&stores, self.disk_gauge.is_fast(), self.start.is_some(), &mut self.cx);
+        let most_lines =
+            share_memory(&stores, self.disk_gauge.is_fast(), self.replay.is_some(), &mut self.cx);
         for (port, lines) in ports.iter().zip(most_lines) {
             let is_replaying =
                 self.replicas.get(GroupId::Home(port.home())).is_some_and(|it| it.is_replaying());
             port.limit_cache(
-                self.start.as_ref().filter(|_| is_replaying).map_or(lines, Start::most_cached_lines),
+                self.replay
+                    .as_ref()
+                    .filter(|_| is_replaying)
+                    .map_or(lines, |it| it.start.most_cached_lines()),
             );
         }
     }
@@ -69,6 +78,7 @@ impl Node {
         {
             home.handle_page_ins(&pages);
         }
+        self.advance_replay();
     }
 
     /// How many cold pages its reads have waited for.

@@ -1,7 +1,9 @@
 //! A node that runs while it reads its replicas' states from the disk.
 
+use std::collections::VecDeque;
+
 use holdfast_pages::Ration;
-use holdfast_wire::disk::{DiskOp, ReplayPart, ReplayProgress};
+use holdfast_wire::disk::{DiskEvent, DiskOp, ReplayPart, ReplayProgress};
 use holdfast_wire::ids::{Epoch, GroupId};
 
 use super::paging::Start;
@@ -11,6 +13,12 @@ use crate::machine::{Machine, Replica};
 /// Each step takes the node's thread about a millisecond, and a round takes these at most.
 const CHUNKS_PER_STEP: usize = 4;
 const STEPS_IN_FLIGHT: usize = 4;
+
+pub(super) struct Replay {
+    pub start: Start,
+    /// The steps that have been read, and wait for memory.
+    steps: VecDeque<(Vec<ReplayPart>, ReplayProgress)>,
+}
 
 /// The entries so far are applied first.
 pub(super) fn set_ration(machine: &mut Machine, ration: Option<Ration>) {
@@ -47,7 +55,7 @@ impl Node {
     /// `start` has what the replaying homes' pages may take together.
     pub(super) fn begin_replay(&mut self, start: Start) {
         tracing::info!("this node replays while it runs");
-        self.start = Some(start);
+        self.replay = Some(Replay { start, steps: VecDeque::new() });
         (0..STEPS_IN_FLIGHT).for_each(|_| self.ask_for_replay());
     }
 
@@ -56,17 +64,42 @@ impl Node {
     }
 
     pub(super) fn handle_replayed(&mut self, parts: Vec<ReplayPart>, progress: ReplayProgress) {
-        let Some(ration) = self.start.as_ref().map(|start| start.ration.clone()) else { return };
+        if let Some(replay) = &mut self.replay {
+            replay.steps.push_back((parts, progress));
+            self.advance_replay();
+        }
+    }
+
+    /// Takes any event that may be about a spill.
+    pub(super) fn handle_spilled(&mut self, event: &DiskEvent) {
+        if let Some(replay) = &mut self.replay {
+            replay.start.handle_disk(event);
+            self.advance_replay();
+        }
+    }
+
+    pub(super) fn advance_replay(&mut self) {
+        while let Some(Replay { start, steps }) = &mut self.replay {
+            let replaying = self.replicas.survey().filter(|(_, replica)| replica.is_replaying());
+            let has_room =
+                start.make_room(replaying.filter_map(|(_, it)| it.machine.as_home()), &mut self.cx);
+            let ration = start.ration.clone();
+            if ration.is_exceeded() {
+                self.cx.alarms.ending.get_or_insert(Ending::ReplayFailed);
+            }
+            let Some((parts, progress)) = steps.pop_front_if(|_| has_room) else { return };
+            start.may_spill |= matches!(parts.last(), Some(ReplayPart::Record(_)));
+            self.take_step(parts, progress, &ration);
+        }
+    }
+
+    fn take_step(&mut self, parts: Vec<ReplayPart>, progress: ReplayProgress, ration: &Ration) {
         for part in parts {
             if self.cx.alarms.ending.is_none()
                 && let Some(replica) = self.replicas.stir(part.group())
             {
                 replica.handle_replayed(part, &mut self.cx);
             }
-        }
-        if let Some(start) = &mut self.start {
-            let replaying = self.replicas.survey().filter(|(_, replica)| replica.is_replaying());
-            start.evict_if_short(replaying.filter_map(|(_, replica)| replica.machine.as_home()), &self.cx);
         }
         if progress == ReplayProgress::CaughtUp && self.cx.alarms.ending.is_none() {
             self.end_replays();
@@ -77,7 +110,7 @@ impl Node {
         if progress == ReplayProgress::More || self.is_replaying() {
             self.ask_for_replay();
         } else {
-            self.start = None;
+            self.replay = None;
         }
     }
 

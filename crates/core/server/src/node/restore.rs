@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use holdfast_pages::Ration;
 use holdfast_replication::LooseEntries;
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::comparison::Divergence;
-use holdfast_wire::disk::{Entry, FileId, Record, Remains, Replay};
+use holdfast_wire::disk::{DiskEvent, Entry, FileId, LentDisk, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
 use holdfast_wire::ids::GroupId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
@@ -37,6 +36,8 @@ pub struct TooLittleMemory {
 pub struct Restore {
     cx: Host,
     start: Start,
+    /// For spills, if the replay is not deferred.
+    disk: Option<LentDisk>,
     groups: BTreeMap<GroupId, Stored>,
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
@@ -63,7 +64,8 @@ impl Restore {
 
     fn within(most_pages: u64, config: Config) -> Restore {
         Restore {
-            start: Start { ration: Ration::new(most_pages), is_cold: false },
+            start: Start::new(most_pages),
+            disk: None,
             cx: new_host(config),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
@@ -74,13 +76,32 @@ impl Restore {
     }
 
     /// Call after the group has grown. Its entries are applied first, since a few may make many pages.
-    fn evict_if_short(&mut self, group: GroupId) {
-        if self.cx.shared.pager.is_on()
-            && let Some(home) = self.groups.get_mut(&group).and_then(|stored| stored.machine.as_home())
+    fn make_room(&mut self, group: GroupId) {
+        let home = self.groups.get_mut(&group).and_then(|stored| stored.machine.as_home());
+        let Some(home) = home.filter(|_| self.cx.shared.pager.is_on()) else { return };
+        home.state.get();
+        while !self
+            .start
+            .make_room(self.groups.values_mut().filter_map(|it| it.machine.as_home()), &mut self.cx)
         {
-            home.state.get();
-            self.start
-                .evict_if_short(self.groups.values_mut().filter_map(|it| it.machine.as_home()), &self.cx);
+            if self.start.has_failed() || self.cx.shared.pager.has_unreadable_page() {
+                return self.start.ration.exhaust();
+            }
+            self.serve_spill();
+        }
+    }
+
+    /// Nothing else happens in such a start, so it waits for the disk.
+    fn serve_spill(&mut self) {
+        let perform = self.disk.as_mut().expect("it spills only if it has the disk");
+        let mut ops = Vec::from_iter(self.cx.disk.drain());
+        self.cx.shared.pager.submit_reads(|op| ops.push(op));
+        self.cx.shared.pager.discard_spills(|op| ops.push(op));
+        for event in ops.into_iter().filter_map(perform) {
+            match event {
+                DiskEvent::PagesRead { ticket, bytes } => _ = self.cx.shared.pager.deliver(ticket, bytes),
+                _ => self.start.handle_disk(&event),
+            }
         }
     }
 
@@ -139,6 +160,10 @@ fn recall_history(stored: &Stored, cx: &mut Host) {
 }
 
 impl Replay for Restore {
+    fn lend_disk(&mut self, disk: LentDisk) {
+        self.disk = Some(disk);
+    }
+
     fn end_is_unknown(&mut self) {
         self.cx.inputs.health.disk_in_doubt = true;
         self.cx.inputs.health.has_remains = true;
@@ -176,7 +201,8 @@ impl Replay for Restore {
             }
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 let fits = stored.load_state(term, vote, commit, blank, &mut self.cx);
-                self.evict_if_short(group);
+                self.start.may_spill = self.disk.is_some();
+                self.make_room(group);
                 fits
             }
             _ => false,
@@ -208,7 +234,7 @@ impl Replay for Restore {
         if self.groups.get_mut(&group).is_some_and(|stored| !stored.load_stored_chunk(file, offset, &bytes)) {
             self.checkpoint_damaged(group);
         }
-        self.evict_if_short(group);
+        self.make_room(group);
     }
 
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>) {

@@ -8,9 +8,6 @@ use holdfast_wire::ids::GroupId;
 
 use super::{Need, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
 
-/// A node that replays logs this fraction of its memory at most. Running, it keeps an eighth free, and a start may go past all of it.
-const UNREPLAYED_ONE_IN: u64 = 16;
-
 /// What the node has made of its stores' figures, at the last tick.
 #[derive(Clone, Copy, Debug)]
 pub struct Paging {
@@ -59,18 +56,6 @@ impl Room {
     /// Whether a state that is loaded now may have to leave pages on the disk.
     pub(crate) fn may_evict(&self) -> bool {
         self.paging.is_some() && self.would_fill(70)
-    }
-
-    /// Whether a replica that still replays may log so much more. No fold comes until it has applied all of that, and nor would one
-    /// after another start. So a node that logged more than its memory holds could never start again.
-    pub(crate) fn fits_replay(&self, entry_bytes: u64) -> bool {
-        entry_bytes == 0
-            || !self.may_evict()
-            || self.unreplayed_bytes + entry_bytes <= self.bytes_for_pages() / UNREPLAYED_ONE_IN
-    }
-
-    pub(crate) fn note_unreplayed(&mut self, entry_bytes: u64) {
-        self.unreplayed_bytes += entry_bytes;
     }
 
     pub(crate) fn needs_fold(&self) -> bool {

@@ -26,13 +26,15 @@ pub(super) struct Store {
     pub leads: bool,
     /// It is a replica's own state, and that could begin a checkpoint.
     pub can_fold: bool,
+    /// Its cold pages are in a [spill](super::spill), which takes as much of the disk as its base does.
+    pub is_spilled: bool,
 }
 
 pub(super) fn index_bytes(it: &Residency) -> u64 {
     it.pages * RECORD_BYTES + if it.has_images { it.runs * Residency::RUN_BYTES } else { 0 }
 }
 
-fn dirt_bytes(it: &Residency) -> u64 {
+pub(super) fn dirt_bytes(it: &Residency) -> u64 {
     ((it.pages - it.cold_pages) * LINES_PER_PAGE - it.cached_lines) * LINE_MEMORY_BYTES + it.patch_bytes
 }
 
@@ -126,7 +128,7 @@ fn choose_fold(stores: &[Store], is_urgent: bool, lacks_cache: bool) -> Option<G
     let is_worth_it = |store: &Store| {
         let dirt_bytes = dirt_bytes(&store.residency);
         let is_large = dirt_bytes > store.residency.pages * PAGE_BYTES as u64 / FOLDED_DIRT_ONE_IN;
-        (is_urgent && dirt_bytes > 0) || (lacks_cache && !store.leads && is_large)
+        store.is_spilled || (is_urgent && dirt_bytes > 0) || (lacks_cache && !store.leads && is_large)
     };
     let due = stores.iter().filter(|store| store.can_fold && is_worth_it(store));
     let dirtiest = due.max_by_key(|store| dirt_bytes(&store.residency))?;
