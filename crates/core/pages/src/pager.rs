@@ -25,7 +25,7 @@ pub(crate) struct Location {
     pub sum: u32,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Arrival {
     pub page: PageNo,
     pub location: Location,
@@ -72,6 +72,9 @@ pub struct Port {
     arrivals: Mutex<Vec<Arrival>>,
     residency: Mutex<Residency>,
     most_cached_lines: AtomicU64,
+    is_read: AtomicBool,
+    /// It has been warm enough for its readers, since it has expected any.
+    has_warmed: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -100,13 +103,26 @@ impl Port {
         self.most_cached_lines.store(most_lines, Relaxed);
     }
 
+    /// A store that has readers, or soon will, reads cold pages in until its cache is nearly full. Later ones come when they are asked for.
+    pub fn expect_readers(&self, is_read: bool) {
+        self.is_read.store(is_read, Relaxed);
+        let it = self.residency();
+        let is_warm = it.cold_pages == 0 || !self.should_warm(&it);
+        self.has_warmed.store(is_read && it.pages > 0 && (is_warm || self.has_warmed.load(Relaxed)), Relaxed);
+    }
+
+    /// Whether it expects readers, and many of them would still have to wait for pages that it is about to read in.
+    pub fn is_warming(&self) -> bool {
+        self.is_read.load(Relaxed) && !self.has_warmed.load(Relaxed) && self.residency().cold_pages > 0
+    }
+
     /// Whether the store should be [tended](crate::PageStore::tend).
     pub fn has_work(&self) -> bool {
-        let Residency { cached_lines, cold_pages, has_images, has_just_folded, .. } = self.residency();
+        let Residency { cached_lines, has_images, has_just_folded, .. } = self.residency();
         has_just_folded
             || !lock(&self.arrivals).is_empty()
             || cached_lines > self.most_cached_lines()
-            || (cold_pages > 0 && self.most_cached_lines() == u64::MAX)
+            || self.should_warm(&self.residency())
             || (has_images && !self.is_on())
     }
 }
@@ -123,6 +139,14 @@ impl Port {
 
     pub(crate) fn most_cached_lines(&self) -> u64 {
         self.most_cached_lines.load(Relaxed)
+    }
+
+    /// The margin keeps a cache that is full from reading pages in only to evict others.
+    pub(crate) fn should_warm(&self, it: &Residency) -> bool {
+        let most_lines = self.most_cached_lines();
+        let is_new_to_readers = self.is_read.load(Relaxed) && !self.has_warmed.load(Relaxed);
+        let has_room = is_new_to_readers && it.cached_lines < most_lines / 32 * 31;
+        it.cold_pages > 0 && (most_lines == u64::MAX || has_room)
     }
 
     pub(crate) fn read(&self, page: PageNo, location: Location) {

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::{Deref, DerefMut};
 
+use bytes::Bytes;
 use rustix::mm::{Advice, madvise};
 
 const PAGE_BYTES: usize = 4096;
@@ -60,6 +61,10 @@ impl Buffer {
     pub fn extend(&mut self, bytes: &[u8]) {
         self.reserve(self.len() + bytes.len());
         self.memory.extend_from_slice(bytes);
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from(self.memory).slice(self.start..)
     }
 
     /// Adds zeros up to the end of a block.

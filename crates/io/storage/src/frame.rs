@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use bytes::Bytes;
 use holdfast_wire::checksum;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -248,6 +249,13 @@ impl Reader {
             self.slide(offset, end);
         }
         self.window.get((offset - self.window_offset) as usize..(end - self.window_offset) as usize)
+    }
+
+    /// The same, without a copy.
+    pub fn into_bytes(mut self, offset: u64, length: u64) -> Option<Bytes> {
+        self.bytes(offset, length)?;
+        let start = (offset - self.window_offset) as usize;
+        Some(self.window.into_bytes().slice(start..start + length as usize))
     }
 
     /// Moves the window over `offset..end`, reading only what it does not hold yet.

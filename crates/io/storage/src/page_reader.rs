@@ -38,8 +38,8 @@ impl PageReader {
 
     /// A block that the disk refuses reads as zeros, as it does in a start. So it costs only the pages whose checksums then fail.
     fn read(&self, name: Name, offset: u64, bytes: usize) -> Option<Bytes> {
-        let mut reader = Reader::open(&self.directory, name, offset + bytes as u64).ok()?;
-        reader.bytes(offset, bytes as u64).map(Bytes::copy_from_slice)
+        let reader = Reader::open(&self.directory, name, offset + bytes as u64).ok()?;
+        reader.into_bytes(offset, bytes as u64)
     }
 
     /// Among the bytes that have been written. A file system answers for any others without asking the disk.

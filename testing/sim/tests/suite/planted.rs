@@ -83,6 +83,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::AddAppliedTwice => trap_11_a_snapshot_sees_adds_by_commit_time,
         Bug::CheckpointMissesWrites => trap_11_replay_over_a_checkpoint_adds_nothing_twice,
         Bug::FoldForgetsLaterWrites
+        | Bug::FoldRepeatsPatches
         | Bug::PageReadUnchecked
         | Bug::ReadOfFormerBaseTaken
         | Bug::ColdPageHasNoPast => crate::cold_model::cold_pages_change_no_answer_digest_or_copy,

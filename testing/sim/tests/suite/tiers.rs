@@ -445,3 +445,18 @@ fn a_cold_node_that_has_missed_entries_votes_before_it_has_replayed_any_page() {
     assert_eq!(scene.store(0..3 * STEP), Ok(()));
     assert!(scene.world.now() < killed_at + 2 * SECOND);
 }
+
+#[test]
+fn a_leader_that_returns_is_warm_before_it_gets_its_home_back() {
+    let mut scene = Scene::empty(setup());
+    let pages = 2 * WARM_PAGES / 48 * 48;
+    assert_eq!(scene.fill(pages), pages);
+    scene.fold_all();
+    let leader = scene.world.leader(GroupId::Home(0)).unwrap();
+    scene.world.kill(Peer::Node(leader), Death::Killed);
+    scene.world.run_for(SECOND);
+    scene.world.drive(leader).reads_per_s = 2;
+    scene.world.start(leader);
+    assert!(scene.world.run_until(120 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(leader)));
+    assert!(scene.warm_pages(leader) >= pages / 3 * 15 / 16, "{} are warm", scene.warm_pages(leader));
+}

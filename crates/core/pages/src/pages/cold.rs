@@ -2,7 +2,7 @@
 //!
 //! A *cold* page is its [image](super::images) in the home's base, and the [patches](super::patches) since. So evicting a page
 //! writes nothing, and writing to a cold page reads nothing. Whatever needs the bytes asks for the page, and finds it warm later.
-//! A fold does too, which is how the patches get into the next base.
+//! A [stream](super::streams) lays the patches over the image by itself, which is how they get into the next base.
 
 use std::collections::VecDeque;
 
@@ -19,10 +19,11 @@ use super::record::{Body, NO_UNDO};
 use super::{Pages, Record};
 use crate::pager::{Arrival, Location, Residency};
 
-/// With more patches whose past is needed, a page is busy, and takes less when it is warm.
-const MOST_TIMED_BYTES: usize = PAGE_BYTES;
+/// With more patches a page is busy. Warm, it takes little more, and is quicker to write.
+const MOST_PATCH_BYTES: usize = PAGE_BYTES / 4 * 3;
 /// A read of several pages needs them all at one moment, so a page that has come in stays for this many ticks.
 const SPARED_TICKS: u32 = 4;
+const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 const MOST_READ_FAILURES: u8 = 4;
 
 /// What a store has while its pages may be cold.
@@ -114,23 +115,41 @@ impl Pages {
         true
     }
 
+    /// The cold page is to be made warm from an image that has come already.
+    pub(super) fn want(&self, page: PageNo) {
+        if let Some(shelf) =
+            self.tier.as_ref().and_then(|tier| tier.images.shelf(page)).filter(|it| it.is_cold)
+        {
+            shelf.want.set(shelf.want.get().max(Want::Walk));
+        }
+    }
+
+    /// The cold page's bytes, if this is its image, and a fold could leave its patches as they are.
+    pub(super) fn resolve_for_stream(&self, arrival: &Arrival) -> Option<[u8; PAGE_BYTES]> {
+        let images = &self.tier.as_ref()?.images;
+        let patches = images.shelf(arrival.page)?.patches.as_deref();
+        let is_current =
+            images.locate(arrival.page)?.0 == arrival.location || planted(Bug::ReadOfFormerBaseTaken);
+        let can_stay = patches.is_none_or(Patches::can_be_repeated) || planted(Bug::FoldRepeatsPatches);
+        let mut page = arrival.image().filter(|_| is_current && can_stay)?;
+        patches.inspect(|patches| patches.overlay(&mut page));
+        Some(page)
+    }
+
     pub(super) fn is_asked_for(&self, cold_page: PageNo) -> bool {
         let shelf = self.tier.as_ref().and_then(|tier| tier.images.shelf(cold_page));
         shelf.is_some_and(|shelf| shelf.want.get() != Want::Nobody)
     }
 
-    fn location_of(&self, cold_page: PageNo) -> Location {
+    pub(super) fn location_of(&self, cold_page: PageNo) -> Location {
         let image = self.tier.as_ref().and_then(|tier| tier.images.locate(cold_page));
         image.expect("a cold page has an image").0
     }
 
-    /// Asks for the cold ones among so many of the pages from this place on. Returns the place after those.
-    pub fn ask_ahead(&self, from: Place, count: usize) -> Option<Place> {
+    /// Asks for the cold ones among so many of the pages from this place on.
+    pub fn ask_ahead(&self, from: Place, count: usize) {
         let held = std::iter::successors(self.table.held.next(from), |place| self.table.held.next(place + 1));
-        held.take(count)
-            .inspect(|&place| _ = self.ask_for(page_at(place), Want::Walk))
-            .last()
-            .map(|it| it + 1)
+        held.take(count).for_each(|place| _ = self.ask_for(page_at(place), Want::Walk));
     }
 
     /// Has a cold page's image read, and leaves the page cold.
@@ -231,16 +250,18 @@ impl Pages {
             }
         });
         let tier = self.tier.as_mut().expect("the page is cold");
-        let timed_bytes = tier.images.change(page, |shelf| {
+        let patch_bytes = tier.images.change(page, |shelf| {
             shelf.soil(extent.lines());
             let patches = shelf.patches.get_or_insert_default();
-            match keeps_past {
-                true => patches.push(patch),
-                false => patches.push_settled(patch),
+            patches.push(patch);
+            if !keeps_past {
+                patches.settle();
             }
-            patches.timed_bytes()
+            patches.size_bytes()
         });
-        if timed_bytes > Some(MOST_TIMED_BYTES) {
+        // With no cache, as in a start, it would go again at once.
+        let has_cache = self.port.most_cached_lines() > 0;
+        if patch_bytes > Some(if has_cache { MOST_PATCH_BYTES } else { MOST_PATCH_BYTES + 2 * PAGE_BYTES }) {
             self.ask_for(page, Want::Walk);
         }
         for stream in &mut self.streams {
@@ -374,8 +395,8 @@ impl Pages {
     pub fn tend(&mut self, budget: usize) {
         self.review(4 * budget);
         self.shed(budget);
-        if self.has_cold() && self.port.most_cached_lines() == u64::MAX {
-            self.warm_up(budget / 8);
+        if self.port.should_warm(&self.residency()) {
+            self.warm_up(budget / 2, 4 * budget);
         } else if !self.has_cold()
             && !self.port.is_on()
             && let Some(tier) = self.tier.take()
@@ -386,19 +407,38 @@ impl Pages {
     }
 
     /// It goes on only once the pages that it last asked for have come, so that readers never queue behind many.
-    fn warm_up(&mut self, count: usize) {
-        let from = self.tier.as_ref().map_or(0, |tier| tier.warmed);
-        if from == 0 || !self.stored(page_at(from - 1)).is_cold() {
-            let next = self.ask_ahead(from, count.max(1)).unwrap_or(0);
-            self.tier.as_mut().expect("it has cold pages").warmed = next;
-        } else {
-            self.ask_for(page_at(from - 1), Want::Walk);
+    fn warm_up(&mut self, most_reads: usize, most_visits: usize) {
+        let Some(Tier { warmed, images, .. }) = self.tier.as_deref() else { return };
+        if *warmed > 0 && self.stored(page_at(warmed - 1)).is_cold() && self.is_asked_for(page_at(warmed - 1))
+        {
+            return;
         }
+        let room = self.port.most_cached_lines().saturating_sub(images.sums().cached_lines);
+        let mut reads = most_reads.min((room / LINES_PER_PAGE) as usize);
+        let mut next = *warmed;
+        for _ in 0..most_visits {
+            let Some(place) = self.table.held.next(next) else {
+                next = 0;
+                break;
+            };
+            next = place + 1;
+            if self.stored(page_at(place)).is_cold() && self.ask_for(page_at(place), Want::Walk) {
+                reads = reads.saturating_sub(1);
+            }
+            if reads == 0 {
+                break;
+            }
+        }
+        self.tier.as_mut().expect("it has cold pages").warmed = next;
     }
 
     pub fn report(&self) {
+        self.port.report(self.residency());
+    }
+
+    fn residency(&self) -> Residency {
         let sums = self.tier.as_ref().map(|tier| tier.images.sums()).unwrap_or_default();
-        let residency = Residency {
+        Residency {
             pages: self.count(),
             runs: self.table.held.run_count(),
             cold_pages: sums.cold_pages,
@@ -407,7 +447,6 @@ impl Pages {
             has_images: self.tier.is_some(),
             has_just_folded: self.tier.as_ref().is_some_and(|tier| tier.review.is_some()),
             base: self.tier.as_ref().and_then(|tier| tier.images.base()),
-        };
-        self.port.report(residency);
+        }
     }
 }

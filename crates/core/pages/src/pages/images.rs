@@ -134,6 +134,12 @@ impl Images {
         self.sums
     }
 
+    /// Starts to fetch what leads to the page's shelf.
+    #[inline]
+    pub fn warm_run(&self, page: PageNo) {
+        self.runs.warm(page / PAGES_PER_RUN);
+    }
+
     pub fn base(&self) -> Option<FileId> {
         self.checkpoints.base.map(|base| base.file)
     }
@@ -177,7 +183,7 @@ impl Images {
         self.sums.folded_lines = 0;
     }
 
-    /// The fold has the warm page as it is now.
+    /// The fold has the page as it is now.
     pub fn note_folded(&mut self, page: PageNo, offset: u64, sum: u32) {
         let Checkpoints { base, fold: Some(fold) } = self.checkpoints else { return };
         self.note_image(page, Image { offset, dirty: 0, sum, generation: fold.generation }, base);

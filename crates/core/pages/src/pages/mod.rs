@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 use holdfast_wire::chunk::Piece;
 use holdfast_wire::ids::SlotId;
+use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{
     Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, Place, page_at, places_of_slot, slot_at, slot_of,
 };
@@ -218,19 +219,29 @@ impl Pages {
     #[inline]
     pub fn warm_record(&self, page: PageNo) {
         self.table.warm(page);
+        if let Some(tier) = &self.tier {
+            tier.images.warm_run(page);
+        }
     }
 
     /// Fetches the bytes, with their times and checksums. This waits for the page's record.
     #[inline]
     pub fn warm_bytes(&self, extent: Extent) {
         self.stored(extent.page).warm(extent);
+        if let Some(shelf) = self.tier.as_ref().and_then(|tier| tier.images.shelf(extent.page)) {
+            prefetch(std::ptr::from_ref(shelf));
+        }
     }
 
     /// Records and then bytes, each for all the extents.
     #[inline]
     pub fn warm(&self, extents: impl Iterator<Item = Extent> + Clone) {
         extents.clone().for_each(|extent| self.warm_record(extent.page));
-        extents.for_each(|extent| self.warm_bytes(extent));
+        extents.clone().for_each(|extent| self.warm_bytes(extent));
+        if let Some(tier) = self.tier.as_ref().filter(|_| self.has_cold()) {
+            let patches = extents.filter_map(|extent| tier.images.shelf(extent.page)?.patches.as_deref());
+            patches.for_each(|patches| prefetch(std::ptr::from_ref(patches)));
+        }
     }
 }
 

@@ -4,9 +4,10 @@
 //! stream holds the pages as they are then. The exception is a page that it has passed and that only [counts as zeroed](super::zeroing):
 //! its patch comes when it is emptied. So a copy needs the [notes](Pages::notes) too, or must wait for that.
 //!
-//! The walk takes only warm pages. It asks for the [cold](super::cold) ones ahead of it, and stops before one that has yet to come.
+//! The walk reads the images of the [cold](super::cold) pages ahead of it, and stops before one that has yet to come. Most such pages
+//! stay cold. One is made warm first if it has an add, or a change whose past a reader may need.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -16,10 +17,13 @@ use holdfast_wire::disk::{CHUNK_HEADER_BYTES, FileId};
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::encode;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at, places_of_slot};
+use holdfast_wire::time::Time;
 
 use super::Pages;
-use super::images::Want;
+use super::content::checksum;
+use super::images::{Shelf, Want};
 use super::table::Table;
+use crate::pager::Arrival;
 
 /// Names one stream of a store.
 pub type StreamId = u64;
@@ -47,6 +51,8 @@ pub struct Stream {
     passed: Place,
     /// It has asked for the cold pages before this, which are so many ahead of it.
     asked: (Place, usize),
+    /// Their images. None while one is being read.
+    images: BTreeMap<Place, Option<Arrival>>,
     /// Of a fold: how much of its file the chunks so far take.
     file_bytes: Option<u64>,
     patches: Vec<Vec<u8>>,
@@ -123,6 +129,7 @@ impl Pages {
             selection,
             passed: 0,
             asked: (0, 0),
+            images: BTreeMap::new(),
             file_bytes: None,
             patches: Vec::new(),
             backlog_bytes: 0,
@@ -146,22 +153,74 @@ impl Pages {
         let most = CHUNKS_READ_AHEAD * chunk_bytes.div_ceil(PAGE_BYTES);
         let (mut from, mut count) =
             if stream.asked.0 > stream.passed { stream.asked } else { (stream.passed, 0) };
-        if let Some(next) = stream.next(&self.table).filter(|&place| self.zeroing.find(place).is_none()) {
-            self.ask_for(page_at(next), Want::Walk);
-        }
         if count > most / 2 {
             return;
         }
         while count < most
-            && let Some(place) = stream.first_from(from, &self.table)
+            && let Some(place) = self.streams[at].first_from(from, &self.table)
         {
-            if self.zeroing.find(place).is_none() {
-                self.ask_for(page_at(place), Want::Walk);
+            let page = page_at(place);
+            if self.stored(page).is_cold() && self.zeroing.find(place).is_none() {
+                self.port.read(page, self.location_of(page));
+                self.streams[at].images.insert(place, None);
             }
             from = place + 1;
             count += 1;
         }
         self.streams[at].asked = (from, count);
+    }
+
+    /// For the streams that have asked for it.
+    pub fn offer_to_streams(&mut self, arrival: &Arrival) {
+        for stream in &mut self.streams {
+            if let Some(image) = stream.images.get_mut(&self.table.place_of(arrival.page)) {
+                *image = Some(arrival.clone());
+            }
+        }
+    }
+
+    /// Takes from the stream those images of its next chunk whose pages must be made warm with them. Settles the other pages.
+    pub fn take_images_to_warm(
+        &mut self,
+        id: StreamId,
+        chunk_bytes: usize,
+        mut needs_past: impl FnMut(Time) -> bool,
+    ) -> Vec<Arrival> {
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.id == id) else { return Vec::new() };
+        let Some(tier) = &mut self.tier else { return Vec::new() };
+        let mut must_be_warm = |&Arrival { page, location, .. }: &Arrival| {
+            if tier.images.locate(page).is_some_and(|(current, _)| current != location) {
+                return true;
+            }
+            let has_patches = tier.images.shelf(page).is_some_and(|shelf| shelf.patches.is_some());
+            let Some(record) = self.table.get(page).filter(|_| has_patches) else { return false };
+            let can_stay = |shelf: &mut Shelf| {
+                shelf.patches.as_mut().is_some_and(|patches| {
+                    patches.settle();
+                    patches.can_be_repeated() || planted(Bug::FoldRepeatsPatches)
+                })
+            };
+            needs_past(record.written_at) || tier.images.change(page, can_stay) == Some(false)
+        };
+        let next = stream.images.iter().take(chunk_bytes.div_ceil(PAGE_BYTES));
+        let places = next.filter(|(_, image)| image.as_ref().is_some_and(&mut must_be_warm));
+        let places = Vec::from_iter(places.map(|(&place, _)| place));
+        let images = Vec::from_iter(places.iter().filter_map(|place| stream.images.remove(place)?));
+        images.iter().for_each(|image| self.want(image.page));
+        images
+    }
+
+    /// The bytes of the cold page that the stream stands before. None if it has to wait.
+    fn resolve_next(&mut self, at: usize, place: Place) -> Option<[u8; PAGE_BYTES]> {
+        let images = &mut self.streams[at].images;
+        if self.zeroing.find(place).is_some() || matches!(images.get(&place), Some(None)) {
+            return None;
+        }
+        let bytes = images.remove(&place).flatten().and_then(|image| self.resolve_for_stream(&image));
+        if bytes.is_none() {
+            self.ask_for(page_at(place), Want::Walk);
+        }
+        bytes
     }
 
     /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if
@@ -185,8 +244,14 @@ impl Pages {
         let mut next = stream.next(&self.table);
         while chunk.len() < full
             && let Some(place) = next
-            && let Some(page) = self.table.get(page_at(place)).filter(|page| !page.is_cold())
         {
+            let is_cold = self.stored(page_at(place)).is_cold();
+            let resolved = if is_cold { self.resolve_next(at, place) } else { None };
+            if is_cold && resolved.is_none() {
+                break;
+            }
+            let (stream, page) =
+                (&mut self.streams[at], self.table.get(page_at(place)).expect("it is known"));
             chunk.reserve((full + 2 * PAGE_BYTES).saturating_sub(chunk.len()));
             stream.passed = place + 1;
             stream.asked.1 = stream.asked.1.saturating_sub(1);
@@ -200,16 +265,26 @@ impl Pages {
             }
             let blank = self.zeroing.find(place).filter(|_| page.is_held()).map(|(_, blank)| blank);
             let time = page.written_at.max(blank.unwrap_or(page).written_at);
-            let content = blank.unwrap_or(page).content();
-            let bytes = content.map_or(&[][..], |it| it.read(0..PAGE_BYTES));
+            let (bytes, sum) =
+                match (&resolved, (!is_cold).then(|| blank.unwrap_or(page).content()).flatten()) {
+                    (Some(bytes), _) => (&bytes[..], None),
+                    (None, Some(content)) => {
+                        (content.read(0..PAGE_BYTES), Some(content.with_checksum(0..PAGE_BYTES).1))
+                    }
+                    (None, None) => (&[][..], None),
+                };
             encode(&Piece::Bytes { page: page_at(place), start: 0, time, bytes }, &mut chunk);
-            if let (Some(content), Some(tier)) = (content, &mut self.tier) {
-                taken.push(page_at(place));
+            if let Some(tier) = self.tier.as_mut().filter(|_| !bytes.is_empty()) {
+                taken.extend((!is_cold).then_some(page_at(place)));
                 if let Some(offset) = offset {
                     let offset = offset + framed_bytes(&chunk) - PAGE_BYTES as u64;
-                    tier.images.note_folded(page_at(place), offset, content.with_checksum(0..PAGE_BYTES).1);
+                    tier.images.note_folded(page_at(place), offset, sum.unwrap_or_else(|| checksum(bytes)));
                 }
             }
+        }
+        let stream = &mut self.streams[at];
+        if !stream.images.is_empty() {
+            stream.images = stream.images.split_off(&stream.passed);
         }
         chunks.extend((!chunk.is_empty()).then_some(chunk));
         if let Some(file_bytes) = &mut stream.file_bytes {

@@ -13,11 +13,17 @@ use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 
 use super::{PageStore, Pending};
-use crate::pager::Port;
-use crate::pages::{NO_UNDO, Want};
+use crate::pager::{Arrival, Port};
+use crate::pages::{NO_UNDO, StreamId, Want};
+use crate::versions::Versions;
 
 /// How many pages each chore visits at a time.
 const TENDED_PAGES: usize = 4096;
+
+/// Whether a reader may need what was there before a change at this time. If not, none ever will.
+fn needs_past(versions: &mut Option<Versions>, time: Time) -> bool {
+    versions.as_mut().is_some_and(|versions| !versions.forgo(time)) && !planted(Bug::ColdPageHasNoPast)
+}
 
 impl PageStore {
     /// Without this, no page is ever cold.
@@ -73,17 +79,28 @@ impl PageStore {
     pub fn take_arrivals(&mut self) {
         for arrival in self.pages.port.take_arrivals() {
             self.offer_to_digest(&arrival);
-            if let Some(patches) = self.pages.take_in(&arrival) {
-                let keeps_past = self.needs_past(self.pages.stored(arrival.page).written_at);
-                patches.timed().for_each(|patch| self.redo(&patch, keeps_past));
-            }
+            self.pages.offer_to_streams(&arrival);
+            self.take_in(&arrival);
         }
     }
 
-    /// Whether a reader may need what was there before a change at this time. If not, none ever will.
+    /// Before a stream's next chunk.
+    pub(super) fn prepare_stream(&mut self, id: StreamId, chunk_bytes: usize) {
+        let needs_past = |time| needs_past(&mut self.versions, time);
+        for image in self.pages.take_images_to_warm(id, chunk_bytes, needs_past) {
+            self.take_in(&image);
+        }
+    }
+
+    fn take_in(&mut self, arrival: &Arrival) {
+        if let Some(patches) = self.pages.take_in(arrival) {
+            let keeps_past = self.needs_past(self.pages.stored(arrival.page).written_at);
+            patches.timed().for_each(|patch| self.redo(&patch, keeps_past));
+        }
+    }
+
     fn needs_past(&mut self, time: Time) -> bool {
-        self.versions.as_mut().is_some_and(|versions| !versions.forgo(time))
-            && !planted(Bug::ColdPageHasNoPast)
+        needs_past(&mut self.versions, time)
     }
 
     fn redo(&mut self, patch: &Piece<'_>, keeps_past: bool) {

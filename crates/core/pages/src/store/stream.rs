@@ -46,6 +46,7 @@ impl PageStore {
         if self.pages.has_cold() && self.pages.awaits_emptying(id) {
             self.empty_some(EMPTIED_AT_ONCE);
         }
+        self.prepare_stream(id, chunk_bytes);
         self.pages.stream(id, chunk_bytes)
     }
 

@@ -98,7 +98,7 @@ impl Inputs {
     }
 
     /// Where the view wants the group's replicas, preferred leader first.
-    pub(crate) fn wanted(&self, group: GroupId) -> &[NodeId] {
+    pub fn wanted(&self, group: GroupId) -> &[NodeId] {
         self.view.group(group).map_or(&[], |group| &group.wanted)
     }
 

@@ -58,6 +58,8 @@ pub struct Bulk {
     pub passing_disk_bytes: u64,
     /// Its files are damaged. They keep their room until a new checkpoint replaces them, and nothing is logged until then.
     pub is_damaged: bool,
+    /// It is meant to lead, and is still reading its cold pages in.
+    pub is_warming: bool,
 }
 
 /// Why a write is not taken on.

@@ -79,8 +79,9 @@ impl<M: StateMachine> Replica<M> {
     fn symptoms(&self, cx: &Host<M::Shared>) -> Symptoms {
         let free_pages =
             cx.quota(self.core.group).map(|it| it.ready_pages.saturating_sub(self.machine.pages()));
+        let is_strained = cx.health.strained || cx.room.is_warming(self.core.group);
         Symptoms {
-            health: [cx.health.fit, cx.health.strained, cx.health.shunned, cx.health.disk_low],
+            health: [cx.health.fit, is_strained, cx.health.shunned, cx.health.disk_low],
             room: free_pages.map(u64::leading_zeros),
         }
     }

@@ -45,10 +45,12 @@ impl Node {
             let replica = self.replicas.get(group).filter(
                 |replica| matches!(&replica.machine, Machine::Home(home) if home.state.has_port(port)),
             );
+            let is_preferred = self.cx.wanted(group).first() == Some(&self.cx.me());
             Store {
                 group,
                 residency: port.residency(),
-                leads: replica.is_some_and(|replica| replica.leading().is_some()),
+                leads: replica
+                    .is_some_and(|it| it.leading().is_some() || (is_preferred && !it.is_replaying())),
                 can_fold: replica.is_some_and(|replica| replica.takes_checkpoints(&self.cx)),
                 is_spilled: self.cx.shared.pager.has_spill_of(port),
             }
@@ -59,7 +61,7 @@ impl Node {
         }
         let most_lines =
             share_memory(&stores, self.disk_gauge.is_fast(), self.replay.is_some(), &mut self.cx);
-        for (port, lines) in ports.iter().zip(most_lines) {
+        for ((port, store), lines) in ports.iter().zip(&stores).zip(most_lines) {
             let is_replaying =
                 self.replicas.get(GroupId::Home(port.home())).is_some_and(|it| it.is_replaying());
             port.limit_cache(
@@ -68,6 +70,7 @@ impl Node {
                     .filter(|_| is_replaying)
                     .map_or(lines, |it| it.start.most_cached_lines()),
             );
+            port.expect_readers(store.leads && self.cx.shared.config.most_cached_bytes.is_none());
         }
     }
 

@@ -58,6 +58,12 @@ impl Room {
         self.paging.is_some() && self.would_fill(70)
     }
 
+    /// A leader that is well keeps the group until then.
+    #[inline]
+    pub(crate) fn is_warming(&self, group: GroupId) -> bool {
+        self.paging.is_some() && self.needs.get(&group).is_some_and(|need| need.bulk.is_warming)
+    }
+
     pub(crate) fn needs_fold(&self) -> bool {
         self.fold().is_some()
     }

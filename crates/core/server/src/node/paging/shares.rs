@@ -16,13 +16,16 @@ const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 /// A page's record, in a map that is half empty.
 const RECORD_BYTES: u64 = 128;
 const LINE_MEMORY_BYTES: u64 = (PAGE_MEMORY_BYTES - RECORD_BYTES) / LINES_PER_PAGE;
-/// For the sake of the leaders' cache, a follower folds once this fraction of its data is dirt. So a fold writes five bytes for each.
-const FOLDED_DIRT_ONE_IN: u64 = 5;
+/// For the sake of the leaders' cache, a follower folds once this fraction of its data is dirt. So a fold writes three bytes for each.
+const FOLDED_DIRT_ONE_IN: u64 = 3;
+/// A follower may cache this fraction of its pages, however short the leaders are.
+const BUSY_ONE_IN: u64 = 16;
 
 /// One copy of a home's pages.
 pub(super) struct Store {
     pub group: GroupId,
     pub residency: Residency,
+    /// Or it will, once it is warm.
     pub leads: bool,
     /// It is a replica's own state, and that could begin a checkpoint.
     pub can_fold: bool,
@@ -80,7 +83,9 @@ pub(super) fn share_memory(
     let spare_bytes = all_bytes.saturating_sub(pinned_bytes);
     let cache_bytes = spare_bytes.saturating_sub(cx.room.coming_bytes());
     let most_lines = share_cache(stores, cache_bytes, most_cached_bytes);
-    let lacks_cache = stores.iter().zip(&most_lines).any(|(store, &lines)| store.leads && lines < u64::MAX);
+    let lacks = |store: &Store, lines: u64| lines < wanted_bytes(&store.residency) / LINE_MEMORY_BYTES;
+    let lacks_cache =
+        stores.iter().zip(&most_lines).any(|(store, &lines)| store.leads && lacks(store, lines));
     let is_dirty = is_on && sum(dirt_bytes) > all_bytes / 16;
     let is_urgent = is_dirty && cache_bytes < all_bytes / 4;
     let has_failed = cx.health.disk_low || cx.health.checkpoints_hang;
@@ -102,23 +107,25 @@ pub(super) fn share_memory(
     if is_on { most_lines } else { vec![u64::MAX; stores.len()] }
 }
 
-/// No limit for those whose pages all fit. Followers get enough for their busy pages before leaders get all that they want.
+/// No limit if all fits. Otherwise leaders get what the followers' busy pages leave, and followers what the leaders do not want.
 fn share_cache(stores: &[Store], cache_bytes: u64, most_bytes: Option<u64>) -> Vec<u64> {
-    let wanted_by = |leads: bool| -> u64 {
-        stores.iter().filter(|it| it.leads == leads).map(|it| wanted_bytes(&it.residency)).sum()
+    let sum = |leads: bool, of: fn(&Residency) -> u64| -> u64 {
+        stores.iter().filter(|it| it.leads == leads).map(|it| of(&it.residency)).sum()
     };
-    let wanted = [wanted_by(false), wanted_by(true)];
+    let wanted = [sum(false, wanted_bytes), sum(true, wanted_bytes)];
+    if most_bytes.is_none() && cache_bytes >= wanted[0] + wanted[1] {
+        return vec![u64::MAX; stores.len()];
+    }
     let cache_bytes = cache_bytes.min(most_bytes.unwrap_or(u64::MAX));
-    let for_leaders = wanted[1].min(cache_bytes - (wanted[0] / 32).min(cache_bytes / 4));
-    let given = [cache_bytes - for_leaders, for_leaders];
+    let for_followers =
+        cache_bytes.saturating_sub(wanted[1]).max((wanted[0] / BUSY_ONE_IN).min(cache_bytes / 4));
+    let used_by_followers = sum(false, |it| it.cached_lines * LINE_MEMORY_BYTES).min(for_followers);
+    let given = [for_followers, cache_bytes - used_by_followers];
     let lines = |store: &Store| {
         let (given, wanted) = (given[usize::from(store.leads)], wanted[usize::from(store.leads)]);
         let share =
             u128::from(given) * u128::from(wanted_bytes(&store.residency)) / u128::from(wanted.max(1));
-        match most_bytes {
-            None if given >= wanted => u64::MAX,
-            _ => share as u64 / LINE_MEMORY_BYTES,
-        }
+        share as u64 / LINE_MEMORY_BYTES
     };
     stores.iter().map(lines).collect()
 }
