@@ -8,6 +8,11 @@ use holdfast_wire::{Message, NodeId, Peer};
 use crate::Surveyor;
 
 impl Surveyor {
+    /// Has these nodes hold each home's writes to so many bytes a second, for the next two seconds. It takes `wait`.
+    pub fn limit_writes(&mut self, nodes: impl Iterator<Item = NodeId>, bytes_per_s: u64, wait: Duration) {
+        self.exchange_jobs(nodes.map(|node| (node, Vec::new())).collect(), Some(bytes_per_s), wait);
+    }
+
     /// Sends each node its order, and returns the reports that arrive within `wait`. Those may answer earlier orders. A survey comes first.
     pub fn exchange_jobs(
         &mut self,

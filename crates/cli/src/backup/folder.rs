@@ -1,6 +1,5 @@
 //! `holdfast backup --to` and `holdfast restore` from a folder, and the worker that a node runs for them.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::mpsc::sync_channel;
@@ -141,17 +140,14 @@ pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
     }
     let restore =
         point.fit(&file.layout, space_bytes, &mut workers, &meter("checked")).with_context(cannot_restore)?;
-    let granted = file.grant(&[Role::Program])?;
-    let grant = granted.to_text()?.into_bytes();
     let turn = take_turn(&mut operator, &args.cluster.path, checksum, file.layout.timing.fence() * 3)?;
+    let granted = file.grant_to_workers(turn.epoch())?;
     close(&mut operator, &turn, checksum)?;
-    let written = restore.write(&turn, &mut workers, grant, &meter("restored"));
-    let opened = written.map_err(anyhow::Error::from).and_then(|()| open(&mut operator, &turn));
-    let keys = BTreeSet::from_iter(granted.keys().iter().map(|key| key.id));
-    if let Err(error) = workers.0.revoke(&keys) {
-        holdfast_cli::say!("The key {} of the nodes' workers is not revoked: {error}", granted.keys()[0].id);
-    }
-    opened.context(UNFINISHED)?;
+    let grant = granted.to_text()?.into_bytes();
+    restore.write(&turn, &mut workers, grant, &meter("restored")).context(UNFINISHED)?;
+    // The nodes do this by themselves if the restore ends any earlier.
+    workers.0.revoke(&granted.keys().iter().map(|key| key.id).collect()).context(UNFINISHED)?;
+    open(&mut operator, &turn).context(UNFINISHED)?;
     crate::print(&format!(
         "Restored point {number} of {from} in {:.1?}: {}.\n",
         began.elapsed(),

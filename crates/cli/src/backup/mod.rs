@@ -1,5 +1,6 @@
 //! `holdfast backup` and `holdfast restore`.
 
+mod brake;
 pub mod folder;
 
 use std::fs::File;
@@ -38,8 +39,8 @@ const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast
 /// Copy the whole space, as of one moment, into a file or a folder, while programs go on
 ///
 /// Under heavy writes, or if a restarted replica comes to lead, it makes further passes over what has changed meanwhile,
-/// until one is short enough to be read at a single moment. With --out it then gives up if programs are faster, and with
-/// --to it slows their writes down until it has ended.
+/// until one is short enough to be read at a single moment. If programs are faster, it slows their writes down until it has
+/// ended. Only the operator's file may do that: with any other it gives up.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   holdfast backup --cluster cluster.toml --out monday.backup
@@ -128,7 +129,8 @@ fn write_file(cluster: &ClusterOption, file: &Path) -> anyhow::Result<()> {
     // The system's temporary folder may be small, or in memory.
     _ = tempfile::env::override_temp_dir(folder);
     let trickle = Trickle::new(draft.as_file());
-    let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
+    let take = |limit: Option<&dyn Fn(u64)>| backup::take_limiting(&space, trickle, &meter("copied"), limit);
+    let summary = brake::with_brake(&cluster.load()?, take).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;
     publish(draft, &path, folder, replaced).with_context(cannot_write)?;
     crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))

@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
 
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
+use holdfast_admin::Surveyor;
 use holdfast_testbed::{Cluster, Status};
+use holdfast_transport::ClusterFile;
 use rustix::fs::{FlockOperation, flock};
 
 use crate::force::Salvage;
@@ -410,26 +414,48 @@ fn the_backup_of_a_full_cluster_fits_another_of_its_size() {
     });
 }
 
-/// Early in each pass, a program rewrites everything. On a slow machine it tires first.
+/// Early in each pass a program rewrites everything, unless a limit keeps it from that.
 #[test]
 fn a_backup_ends_beside_a_program_that_is_faster() {
     let cluster = small_cluster(&["--memory-budget", "2MiB"]);
     let space = attach(cluster.folder());
     space.set_timeout(TIMEOUT);
+    let (stop, made) = (AtomicBool::new(false), AtomicU64::new(0));
     let rewrite = || {
-        let bytes = rand::random::<u64>().to_le_bytes().repeat(1 << 17);
-        (0..20).for_each(|mib| space.run(|it| it.write(Addr(SPACE_BASE + (mib << 20)), &bytes)).unwrap());
-    };
-    rewrite();
-    let (began, last_done) = (Instant::now(), std::sync::Mutex::new(u64::MAX));
-    let in_each_pass = |done: u64, all: u64| {
-        let next = if done < all { done } else { u64::MAX };
-        let is_new_pass = done < std::mem::replace(&mut *last_done.lock().unwrap(), next);
-        if is_new_pass && done < all && began.elapsed() < TIMEOUT / 3 {
-            rewrite();
+        while !stop.load(Ordering::Relaxed) {
+            let step = made.load(Ordering::Relaxed) + 1;
+            let bytes = step.to_le_bytes().repeat(1 << 15);
+            space.run(|it| it.write(Addr(SPACE_BASE + ((step % 80) << 18)), &bytes)).unwrap();
+            made.store(step, Ordering::Relaxed);
         }
     };
-    holdfast_known::known_race("backup-outrun", "Outrun", || {
-        holdfast::backup::take(&space, io::sink(), &in_each_pass).unwrap();
+    let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+    surveyor.reach().unwrap();
+    let (surveyor, limit, last_done) = (Mutex::new(surveyor), AtomicU64::new(u64::MAX), Mutex::new(u64::MAX));
+    let let_it_rewrite = || {
+        let (began, before, limit) =
+            (Instant::now(), made.load(Ordering::Relaxed), limit.load(Ordering::Relaxed));
+        eventually("all is rewritten", || {
+            surveyor.lock().unwrap().limit_writes(0..1, limit, Duration::from_millis(10));
+            made.load(Ordering::Relaxed) > before + 80
+                || (limit < u64::MAX && began.elapsed() > Duration::from_secs(1))
+        });
+    };
+    let in_each_pass = |done: u64, all: u64| {
+        let next = if done < all { done } else { u64::MAX };
+        if done < std::mem::replace(&mut *last_done.lock().unwrap(), next) && done < all {
+            let_it_rewrite();
+        }
+    };
+    let taken = std::thread::scope(|scope| {
+        scope.spawn(rewrite);
+        let_it_rewrite();
+        let reader = holdfast::backup::attach(cluster.cluster_file()).unwrap();
+        let set_limit = |bytes_per_s| limit.store(bytes_per_s, Ordering::Relaxed);
+        let take = || holdfast::backup::take_limiting(&reader, io::sink(), &in_each_pass, Some(&set_limit));
+        let taken = std::panic::catch_unwind(std::panic::AssertUnwindSafe(take));
+        stop.store(true, Ordering::Relaxed);
+        taken.unwrap().unwrap()
     });
+    assert!(taken.later_passes >= 3 && limit.into_inner() < u64::MAX);
 }

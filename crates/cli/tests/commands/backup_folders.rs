@@ -166,6 +166,10 @@ fn kills_during_a_backup_and_a_restore_lose_nothing() {
     Stepped::until_status(&target, &words, |status| status.used_bytes > 1 << 20).kill();
     assert!(target.status().restoring && Space::attach(target.cluster_file()).is_err());
     target.wait_for("its workers leave", |status| status.computes.is_empty());
+    let file = ClusterFile::load(target.cluster_file()).unwrap();
+    let mut surveyor = Surveyor::new(&file).unwrap();
+    let key = file.grant_to_workers(surveyor.reach().unwrap().view.restorer).unwrap().keys()[0].id;
+    eventually("their key is revoked", || surveyor.survey_keys().unwrap().lacking(&[key].into()).is_empty());
     let leader = target.leader_of(1);
     let restore = Stepped::until_status(&target, &words, |status| status.computes.len() > 1);
     target.kill(leader);

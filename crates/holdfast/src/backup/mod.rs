@@ -8,6 +8,7 @@
 
 mod file;
 pub mod folder;
+mod limiter;
 mod restore;
 mod spool;
 mod stage;
@@ -28,6 +29,7 @@ use holdfast_wire::view::restores::Purpose;
 
 use self::file::Writer;
 pub use self::file::may_replace;
+use self::limiter::Limiter;
 pub use self::restore::{Backup, Restore, Turn};
 use self::spool::Spool;
 pub use self::trickle::Trickle;
@@ -57,10 +59,10 @@ pub enum BackupError {
     /// The backup's file could not be read or written.
     #[error(transparent)]
     File(#[from] io::Error),
-    /// Pass after pass, the copy came no closer to the space's present state.
+    /// Pass after pass, the copy came no closer to the space's present state, and it had no right to slow programs down.
     #[error(
-        "programs change the space faster than this machine can copy the changes. Have the nodes back up into a \
-         folder, with --to"
+        "programs change the space faster than this machine can copy the changes. With the operator's file, a backup of a \
+         cluster at level 3 slows their writes until it has ended"
     )]
     Outrun,
     /// The file's format was chosen at level 2, and cannot hold what level 3 adds.
@@ -142,7 +144,19 @@ pub fn attach(cluster_file: &Path) -> Result<Space, Error> {
 ///
 /// The heap's metadata waits in a temporary file, of up to an eighth of the data's size.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
+    take_limiting(space, out, progress, None)
+}
+
+/// The same, but no program outruns it if it has a `limit`. That must hold each home's writes to so many bytes a second, from then on.
+pub fn take_limiting(
+    space: &Space,
+    out: impl Write + Send,
+    progress: Progress<'_>,
+    limit: Option<&dyn Fn(u64)>,
+) -> Result<Summary, BackupError> {
     let era = space.begin_async().era();
+    // Below level 3, the nodes know no limit.
+    let limit = limit.filter(|_| era == Era::New);
     let mut writer = Writer::begin(out, era)?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
@@ -165,7 +179,7 @@ pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Re
                 )
             })
         });
-        let copied = copy(space, progress, move |pass, changes| fetched.send((pass, changes)).is_ok());
+        let copied = copy(space, progress, limit, move |pass, changes| fetched.send((pass, changes)).is_ok());
         writing.join().expect("writing does not panic")?;
         copied
     })?;
@@ -207,6 +221,7 @@ fn write_books(
 fn copy(
     space: &Space,
     progress: Progress<'_>,
+    limit: Option<&dyn Fn(u64)>,
     keep: impl Fn(u32, Vec<Changes>) -> bool,
 ) -> Result<(), BackupError> {
     let round_bytes = space.0.layout.nodes.len() * ROUND_BYTES_PER_NODE;
@@ -221,6 +236,7 @@ fn copy(
     // Which pass had the fewest bytes.
     let mut pass_bytes = 0;
     let mut shortest = (usize::MAX, 0);
+    let (mut limiter, mut pass_began) = (Limiter::default(), Instant::now());
     loop {
         let mut helping = Vec::from_iter(helpers.iter_mut().map(|helper| &mut helper.attempt));
         let copied = block_on(copier.advance_with(&mut section.attempt, &mut helping));
@@ -238,8 +254,12 @@ fn copy(
             }
             Ok(Copied::All) => return Ok(()),
             Ok(Copied::Pass) => {
-                shortest = shortest.min((std::mem::take(&mut pass_bytes), copier.pass()));
-                if copier.pass() >= shortest.1 + MAX_PASSES_WITHOUT_GAIN {
+                let (bytes, took) = (std::mem::take(&mut pass_bytes), pass_began.elapsed());
+                pass_began = Instant::now();
+                shortest = shortest.min((bytes, copier.pass()));
+                if let Some(limit) = limit {
+                    limiter.after_pass(bytes as u64 / u64::from(space.0.layout.homes), took)?.map(limit);
+                } else if copier.pass() >= shortest.1 + MAX_PASSES_WITHOUT_GAIN {
                     return Err(BackupError::Outrun);
                 }
             }

@@ -136,7 +136,7 @@ impl Turn {
     /// Reads the space, since a count of pages would miss the tries that a dead program left undecided.
     pub fn finds_space_empty(&self) -> Result<bool, BackupError> {
         let is_empty = Cell::new(true);
-        let copied = copy(&self.space, &|_, _| {}, |_, changes| {
+        let copied = copy(&self.space, &|_, _| {}, None, |_, changes| {
             is_empty.set(changes.iter().all(|it| it.bytes.iter().all(|&byte| byte == 0)));
             is_empty.get()
         });

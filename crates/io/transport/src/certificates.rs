@@ -59,6 +59,11 @@ pub fn seal_id(cluster: &[u8; 16], number: u64) -> KeyId {
     KeyId(name << CHECK_BITS | xxh3_64_with_seed(cluster, name) >> (u64::BITS - CHECK_BITS))
 }
 
+/// Of the key that the restore with this epoch grants to the nodes' workers.
+pub fn workers_key_id(cluster: &[u8; 16], restorer: holdfast_wire::Epoch) -> KeyId {
+    seal_id(cluster, xxh3_64_with_seed(b"restore", restorer))
+}
+
 /// In DER.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate(#[serde(with = "hex")] pub Vec<u8>);

@@ -3,11 +3,11 @@
 //! The operator's file holds the authority's secret, and its processes certify themselves in whatever role they need. A granted file
 //! holds a key of its own, with certificates for its roles only.
 
-use holdfast_wire::Role;
 use holdfast_wire::keys::{GrantTime, Key, KeyId};
+use holdfast_wire::{Epoch, Role};
 
 use super::ClusterFile;
-use crate::certificates::{Grant, Secret, Signed, seal_id};
+use crate::certificates::{Grant, Secret, Signed, seal_id, workers_key_id};
 use crate::credentials::Credentials;
 
 /// What a cluster file's key does not allow.
@@ -76,6 +76,11 @@ impl ClusterFile {
     /// A file with a new key that has these roles alone. During a rotation, both authorities certify it.
     pub fn grant(&self, roles: &[Role]) -> Result<ClusterFile, KeyError> {
         self.grant_as(seal_id(&self.id.0, rand::random()), roles)
+    }
+
+    /// A program's file for the workers of the restore with this epoch. Nodes revoke its key if that epoch ends before the restore has.
+    pub fn grant_to_workers(&self, restorer: Epoch) -> Result<ClusterFile, KeyError> {
+        self.grant_as(workers_key_id(&self.id.0, restorer), &[Role::Program])
     }
 
     /// A file with a new key that has the roles and the id of a `granted` one, so that one revocation withdraws both.

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use holdfast_wire::identity::{History, Kinship, ProcessId};
 use holdfast_wire::keys::{KeyId, Revocations};
+use holdfast_wire::levels::Level;
 use holdfast_wire::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
+use crate::certificates::workers_key_id;
 use crate::connection::{Failure, Stage};
 use crate::greeting::Hello;
 use crate::{ClusterFile, Refusal, resolver};
@@ -64,7 +66,12 @@ impl Endpoint {
     pub fn follow_view(&mut self, view: &View) {
         self.set_nodes(&view.nodes);
         self.raise_level(view.level);
-        self.revoke(&Revocations::of_view(view));
+        let mut revocations = Revocations::of_view(view);
+        if view.level.required >= Level::THIRD && view.restoring.is_some() && !view.is_restorer(view.restorer)
+        {
+            revocations.ids.insert(workers_key_id(&self.hello.cluster.0, view.restorer));
+        }
+        self.revoke(&revocations);
         self.registrations.resize(view.nodes.len(), None);
         for node in 0..view.nodes.len() as NodeId {
             let registration = view.processes.get(&node);
