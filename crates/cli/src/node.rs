@@ -91,6 +91,9 @@ pub struct Args {
     /// For tests: the random reads a second that let a disk hold more data than the memory. With 0 every disk does
     #[arg(long, hide = true)]
     least_reads_per_s: Option<u32>,
+    /// For tests: evict every page that a checkpoint has, however ample the memory is
+    #[arg(long, hide = true)]
+    evict_all: bool,
     /// The node runs, and is to restart: only say whether this program could take over
     #[arg(long, hide = true, requires = "id")]
     rehearse: bool,
@@ -140,6 +143,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         only_weighs: args.only_weigh,
         replay_first_bytes: std::env::var_os(REPLAY_FIRST).map_or(args.replay_first_bytes, |_| u64::MAX),
         least_reads_per_s: args.least_reads_per_s,
+        evicts_all: args.evict_all,
         spare_memory: last_resort::spare_memory,
         return_memory: last_resort::return_memory,
     };

@@ -50,6 +50,15 @@ fn the_promises_hold_through_a_short_run() {
 }
 
 #[test]
+fn the_promises_hold_while_pages_are_cold() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--cold", "--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];
+    let report = succeed(chaos().args(cluster).arg("--faults=kill-leader,old-disk,kill-all"));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
 fn the_promises_hold_when_an_executor_or_a_caller_is_struck() {
     let _alone = MACHINE.lock();
     let cluster = ["--nodes=3", "--homes=3", "--computes=3", "--threads=4", "--think-ms=2"];

@@ -70,6 +70,8 @@ pub struct Options {
     pub replay_first_bytes: u64,
     /// For tests, which must not depend on their disk: how fast it must be for pages to be cold. `None`: the protocol's default.
     pub least_reads_per_s: Option<u32>,
+    /// For tests: no page stays in memory that a checkpoint has.
+    pub evicts_all: bool,
     /// Called once if the process nears its memory limit. The allocator should then keep nothing that has been freed.
     pub spare_memory: fn(),
     /// Called every few seconds. The allocator should then give back what was freed a while ago.

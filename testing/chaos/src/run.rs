@@ -97,7 +97,11 @@ fn start(args: &Args, lab: &mut Lab) -> Result<()> {
     // One by one, so that the first loads the data.
     lab.computes()
         .into_iter()
-        .try_for_each(|compute| lab.start(compute).and_then(|()| lab.await_recorder(compute)))
+        .try_for_each(|compute| lab.start(compute).and_then(|()| lab.await_recorder(compute)))?;
+    if args.lab.cold {
+        lab.await_status("cold pages", |status| status.nodes.iter().all(|node| node.cold_bytes > 0))?;
+    }
+    Ok(())
 }
 
 fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anomaly, String)>) -> Result<()> {

@@ -203,6 +203,7 @@ fn a_node_starts_afresh_when_the_kernel_announces_a_new_generation() {
         only_weighs: false,
         replay_first_bytes: holdfast_node::REPLAY_FIRST_BYTES,
         least_reads_per_s: None,
+        evicts_all: false,
         spare_memory: || (),
         return_memory: || (),
     };

@@ -101,6 +101,9 @@ pub struct Args {
     /// The size of the block that `large-free` frees. Every replica holds its share in memory
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=7000))]
     pub large_mib: u32,
+    /// Have the nodes keep no page in memory that a checkpoint has, write checkpoints all the time, and vote before they replay
+    #[arg(long)]
+    pub cold: bool,
     #[command(flatten)]
     pub load: Load,
 }
@@ -229,6 +232,9 @@ impl<'a> Lab<'a> {
         let mut command = network::command_on(host);
         command.arg(&self.program).args(["node", "--id", &id.to_string()]);
         command.arg("--dir").arg(dir).arg("--cluster").arg(cluster_file);
+        if self.args.cold {
+            command.args(["--evict-all", "--log-limit=4MiB", "--replay-first-bytes=0"]);
+        }
         // The hosts share a home, where a second marker would outlast the run, and `delete_marker`.
         command.env("XDG_STATE_HOME", "/dev/null");
         command
