@@ -115,9 +115,10 @@ impl DiskThreads {
                 self.unflushed_bytes += bytes;
                 let _ = self.log.send(Batch { number: batch, records, flush_period });
             }
-            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
-                drop(self.reader.send(op))
-            }
+            DiskOp::Read { .. }
+            | DiskOp::ReadChunks { .. }
+            | DiskOp::FindPieces { .. }
+            | DiskOp::Replay { .. } => drop(self.reader.send(op)),
             DiskOp::ReadPages { .. } | DiskOp::Probe { .. } => self.page_readers.submit(op),
             op => drop(self.checkpoints.send(op)),
         }

@@ -70,7 +70,13 @@ impl Base {
     /// `hidden`: the last entry that may lie behind an unknown end.
     pub fn remains(&self, hidden: Position, is_final: bool) -> Remains {
         let may_have_held = hidden.max(self.outline.last);
-        Remains { outline: self.outline.clone(), may_have_held, state: self.state.clone(), is_final }
+        Remains {
+            outline: self.outline.clone(),
+            may_have_held,
+            state: self.state.clone(),
+            is_final,
+            lost_runs: Vec::new(),
+        }
     }
 }
 

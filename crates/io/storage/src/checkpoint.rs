@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use holdfast_wire::checksum;
-use holdfast_wire::chunk::ChunkContent;
-use holdfast_wire::disk::{CHUNK_HEADER_BYTES, DiskEvent, DiskOp, FileId};
+use holdfast_wire::chunk::{ChunkContent, Piece};
+use holdfast_wire::disk::{CHUNK_HEADER_BYTES, DiskEvent, DiskOp, FileId, LostRun};
+use holdfast_wire::message::decode;
 use holdfast_wire::space::PageNo;
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +119,7 @@ impl Checkpoints {
             DiskOp::Append { .. }
             | DiskOp::Read { .. }
             | DiskOp::ReadChunks { .. }
+            | DiskOp::FindPieces { .. }
             | DiskOp::Replay { .. }
             | DiskOp::ReadPages { .. }
             | DiskOp::Probe { .. } => {
@@ -261,14 +263,17 @@ pub(crate) enum Salvage {
 pub(crate) enum Part {
     /// A chunk, or a part of one that can be loaded by itself, with its offset in the file.
     Intact(u64, Bytes),
-    Lost(Vec<PageNo>),
+    /// A damaged part, for which this one was found elsewhere.
+    Spare(Bytes),
+    Lost(LostRun),
 }
 
-/// Hands over a checkpoint's content, in order.
+/// Hands over a checkpoint's content, in order. `spares` are by their checksums.
 pub(crate) fn read(
     directory: &Directory,
     file: FileId,
     file_bytes: u64,
+    spares: &BTreeMap<u64, Bytes>,
     mut visit: impl FnMut(Part),
 ) -> Result<Salvage> {
     let mut reader = Reader::open(directory, Name::Checkpoint(file), file_bytes)?;
@@ -284,8 +289,27 @@ pub(crate) fn read(
         }
         offset += header.frame_bytes();
     }
-    let is_salvaged = chunks_are_over || salvage(&mut reader, offset, &mut visit).is_some();
+    let is_salvaged = chunks_are_over || salvage(&mut reader, (file, offset), spares, &mut visit).is_some();
     Ok(if is_salvaged { Salvage::AllButLostPages } else { Salvage::Nothing })
+}
+
+/// The pieces that have one of these checksums, in whatever chunks are left, whole or not.
+pub(crate) fn find_pieces(mut reader: Reader, sums: &[u64]) -> Vec<Bytes> {
+    let (mut found, mut from) = (BTreeMap::new(), 0);
+    while let Some((offset, header)) = reader.next_header(from) {
+        from = (offset + header.frame_bytes()).min(reader.file_bytes());
+        let start = offset + CHUNK_HEADER_BYTES;
+        let mut chunk = reader.bytes(start, from - start).unwrap_or_default();
+        while let Ok((_, rest)) = decode::<Piece>(chunk) {
+            let piece = &chunk[..chunk.len() - rest.len()];
+            let sum = checksum::sum(piece);
+            if sums.contains(&sum) {
+                found.insert(sum, Bytes::copy_from_slice(piece));
+            }
+            chunk = rest;
+        }
+    }
+    found.into_values().collect()
 }
 
 /// Unless it plainly ends in the middle of its chunks. Such a file is nobody's best copy, and each restart could leave one more.
@@ -303,7 +327,12 @@ pub(crate) fn may_be_finished(directory: &Directory, file: FileId, file_bytes: u
 }
 
 /// Goes on from the damaged frame at `offset`.
-fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -> Option<()> {
+fn salvage(
+    reader: &mut Reader,
+    (file, mut offset): (FileId, u64),
+    spares: &BTreeMap<u64, Bytes>,
+    visit: &mut impl FnMut(Part),
+) -> Option<()> {
     let (chunks_end, aids) = find_aids(reader, offset)?;
     while offset < chunks_end {
         if let Some(chunk) = reader.frame(offset, Kind::Chunk) {
@@ -321,11 +350,13 @@ fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -
             Remedy::Runs(runs) => {
                 for run in runs {
                     let bytes = reader.bytes(offset, run.bytes.into())?;
-                    let is_intact = checksum::sum(bytes).to_le_bytes() == run.sum;
-                    visit(if is_intact {
-                        Part::Intact(offset, Bytes::copy_from_slice(bytes))
-                    } else {
-                        Part::Lost(run.pages)
+                    let sum = u64::from_le_bytes(run.sum);
+                    visit(match spares.get(&sum) {
+                        _ if checksum::sum(bytes) == sum => {
+                            Part::Intact(offset, Bytes::copy_from_slice(bytes))
+                        }
+                        Some(spare) => Part::Spare(spare.clone()),
+                        None => Part::Lost(LostRun { file, sum, pages: run.pages }),
                     });
                     offset += u64::from(run.bytes);
                 }

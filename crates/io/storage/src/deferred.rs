@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use holdfast_wire::GroupId;
 use holdfast_wire::disk::{
-    CHUNK_HEADER_BYTES, DiskEvent, FileId, Record, Replay, ReplayPart, ReplayProgress,
+    CHUNK_HEADER_BYTES, DiskEvent, FileId, Record, Replay, ReplayPart, ReplayProgress, spare_parts_of,
 };
 use holdfast_wire::ids::Position;
 
@@ -72,7 +72,8 @@ fn without_spares(directory: &Directory, listing: &Listing, end: Spot) -> Result
 
 fn is_sound(catalogue: &Catalogue, listing: &Listing) -> bool {
     let is_there = |base: &Base| {
-        base.file().is_none_or(|file| listing.checkpoints.contains_key(&file))
+        let has = |file| listing.checkpoints.contains_key(&file);
+        base.file().is_none_or(|file| has(file) && !has(spare_parts_of(file)))
             && base.outline.commit <= base.outline.last.index
     };
     // A node must know its history before it meets another, and its note may be lost.

@@ -4,11 +4,11 @@
 //! handed over with its checkpoint, and a walk hands over the records after it. A hole ends the replay of those
 //! groups that have records on both sides of it, or in it. They are reported as damaged, with what they should have had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_wire::GroupId;
-use holdfast_wire::disk::{ANY_ENTRY, FileId, Record, Replay};
+use holdfast_wire::disk::{ANY_ENTRY, FileId, LostRun, Record, Remains, Replay, spare_parts_of};
 use holdfast_wire::ids::Position;
+use holdfast_wire::{GroupId, checksum};
 
 use crate::catalogue::{Base, Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};
@@ -40,12 +40,15 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
 
     let mut damaged = BTreeSet::new();
     let mut readable = BTreeSet::new();
+    let mut lost_runs = BTreeMap::new();
     for (&group, base) in &catalogue.bases {
         into.record(Record::clone(&base.record));
         let salvage = match base.file() {
             _ if catalogue.forfeits.get(&group) == Some(&true) => Salvage::Nothing,
             None => Salvage::Whole,
-            Some(file) => read_checkpoint(directory, listing, group, file, into)?,
+            Some(file) => {
+                read_checkpoint(directory, listing, group, file, lost_runs.entry(group).or_default(), into)?
+            }
         };
         if salvage != Salvage::Whole || catalogue.forfeits.contains_key(&group) || outdated.contains(&group) {
             damaged.insert(group);
@@ -144,7 +147,8 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
         let is_outdated = outdated.contains(&group);
         let hidden = if is_outdated { ANY_ENTRY } else { Position::default() };
         let is_final = !is_outdated && !catalogue.forfeits.contains_key(&group);
-        into.set_aside(group, catalogue.bases[&group].remains(hidden, is_final));
+        let lost_runs = lost_runs.remove(&group).filter(|_| readable.contains(&group)).unwrap_or_default();
+        into.set_aside(group, Remains { lost_runs, ..catalogue.bases[&group].remains(hidden, is_final) });
         catalogue.set_aside(group);
     }
     if let Some(doubt) = &mut catalogue.doubt {
@@ -159,12 +163,25 @@ fn read_checkpoint(
     listing: &Listing,
     group: GroupId,
     file: FileId,
+    lost_runs: &mut Vec<LostRun>,
     into: &mut dyn Replay,
 ) -> Result<Salvage> {
     let Some(&file_bytes) = listing.checkpoints.get(&file) else { return Ok(Salvage::Nothing) };
-    checkpoint::read(directory, file, file_bytes, |part| match part {
+    let mut spares = BTreeMap::new();
+    if let Some((&file, &file_bytes)) = listing.checkpoints.get_key_value(&spare_parts_of(file)) {
+        checkpoint::read(directory, file, file_bytes, &BTreeMap::new(), |part| {
+            if let checkpoint::Part::Intact(_, bytes) = part {
+                spares.insert(checksum::sum(&bytes), bytes);
+            }
+        })?;
+    }
+    checkpoint::read(directory, file, file_bytes, &spares, |part| match part {
         checkpoint::Part::Intact(offset, bytes) => into.stored_chunk(group, file, offset, bytes),
-        checkpoint::Part::Lost(pages) => into.pages_lost(group, pages),
+        checkpoint::Part::Spare(bytes) => into.chunk(group, bytes),
+        checkpoint::Part::Lost(run) => {
+            into.pages_lost(group, run.pages.clone());
+            lost_runs.push(run);
+        }
     })
 }
 

@@ -206,9 +206,10 @@ impl Storage {
                 self.log.append(batch, records);
                 Ok(None)
             }
-            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } | DiskOp::Replay { .. } => {
-                Ok(Some(self.recall.perform(op)))
-            }
+            DiskOp::Read { .. }
+            | DiskOp::ReadChunks { .. }
+            | DiskOp::FindPieces { .. }
+            | DiskOp::Replay { .. } => Ok(Some(self.recall.perform(op))),
             DiskOp::ReadPages { .. } | DiskOp::Probe { .. } => Ok(Some(self.page_reader.perform(op))),
             op => self.checkpoints.perform(op),
         }

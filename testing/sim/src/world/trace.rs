@@ -55,6 +55,7 @@ impl Trace {
             DiskOp::Chunk { file, bytes } => self.absorb((file, bytes)),
             DiskOp::Seal { file } | DiskOp::Discard { file } => self.absorb(file),
             DiskOp::Read { group, from, most_bytes } => self.absorb((group, from, most_bytes)),
+            DiskOp::FindPieces { sums, .. } => self.absorb(sums),
             DiskOp::ReadChunks { file, offset, .. } => self.absorb((file, offset)),
             DiskOp::ReadPages { file, offset, bytes, .. } => self.absorb((file, offset, bytes)),
             DiskOp::Probe { pick } => self.absorb(pick),

@@ -45,6 +45,10 @@ pub enum RepairMessage {
     },
     /// Answers `AskLoose`; see [`Record::Loose`](crate::disk::Record::Loose).
     Loose(Vec<Entry>),
+    /// From level 3. From a replica whose [lost runs](crate::disk::LostRun) no peer's state could make up for: their checksums.
+    AskPieces(Vec<u64>),
+    /// Answers `AskPieces`, with those that lie in a checkpoint which is otherwise of no use.
+    Pieces(Vec<Bytes>),
 }
 
 /// What a replica has that a damaged peer could repair itself from.

@@ -212,9 +212,8 @@ fn a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served() {
     assert!(!scene.find(0, "checkpoint", first).is_empty());
     scene.restart_all();
     scene.world.run_for(10 * SECOND);
-    let served = scene.has_page(0);
-    scene.world.dismiss_oracle();
-    holdfast_known::known_issue("cut-checkpoint-unused", "Unavailable", || assert_eq!(served, Ok(true)));
+    assert_eq!(scene.has_page(0), Ok(true));
+    scene.assert_all_served();
 }
 
 /// A page that a stream lacks is a page of zeros, so a stream must never go on from where another left off.
