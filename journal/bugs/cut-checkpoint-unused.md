@@ -1,20 +1,19 @@
 ---
-status: open
-kind: crashes
-summary: A home stays lost although each page is intact somewhere, if a page's only good copy is in a checkpoint that was cut short.
-workaround: Take backups.
-tests: [`a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served`](../../testing/sim/tests/suite/disks/mod.rs)
+status: fixed
 ---
-# cut-checkpoint-unused: a home blocks although each of its pages is intact somewhere (open)
+# cut-checkpoint-unused: a home blocked although each of its pages was intact somewhere
 
-**How it shows.** One node's checkpoint is cut short. A page that is intact in what is left of it is bad on both other disks. The home is not served, and no answer is wrong.
+**How it showed.** One node's checkpoint was cut short. A page that was intact in what was left of it was bad on both other disks. The home was not served, and no answer was wrong.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row H5.
 
-**Cause.** The aids that salvage a damaged chunk are at the checkpoint's end, and [without them none of it is used](../../crates/core/replication/repair.md#limits).
-By the same list of limits, a page also counts as lost if an entry that it needs is in no log any more. That form is not staged.
+**Cause.** A checkpoint has its aids, its prepared tries and a page's later patches behind that page. So the holder of a cut file cannot tell what any page of it should now be, in any format.
 
-**Why it is open.** It takes damage on every disk of a group. Moving the aids would not be enough: the prepared tries are in the last chunk, and a page is right only with the writes of those that commit later.
-A peer could supply them only from a state as of this very checkpoint's entry. And since a checkpoint leaves out pages of zeros, a draft would need ranges of unknown pages, where it now has a list. Neither was built.
+**Fix.** It need not. A damaged peer's aid has the checksum of the piece that the peer has lost, and the peer has all later changes. So the peer asks for bytes with that checksum, puts them beside its checkpoint, and starts again.
+That works if the page did not change between the two checkpoints. If it did, the cut file has a version that nobody can bring up to date, which [repair.md](../../crates/core/replication/repair.md#limits) lists.
 
-**Test.** `disks::a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served`. It is expected to fail.
+Writing the bytes into the damaged file would have needed no second one. But a power loss could then tear the two pages that share their blocks.
+
+**Test.** `disks::a_page_that_is_intact_only_in_a_checkpoint_that_was_cut_short_is_served`.
+
+**Cost.** Two messages, and one more start. While a home is lost for good, a node with such a file reads it again and again.

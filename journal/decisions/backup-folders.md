@@ -21,13 +21,13 @@ So after two passes in a row that do not halve, leaders limit the bytes that tri
 Leaders had such a limit for streams already, but it holds back for good a try of more than a second's worth. This one lets any try pass, and has the next ones wait.
 Holding log entries back was considered first. It bounds no rate, since each entry then takes all that is in flight.
 
-A read-only key must not hold programs up, so the single file has no limit, and can still be outrun.
+A read-only key must not hold programs up, so the single file has the limit only with the operator's file.
 
 ## Restoring
 | question | answer |
 |---|---|
 | A restore's right is [one epoch](restores.md). How do many write? | The note that already kept a restore's slower copy out does the same for workers. They only needed leave to join. |
-| With which key? | A node's key, as a client, only reads, and its links are rationed. Widening that would touch every check of rights. So the command grants a program's key, and revokes it afterwards. |
+| With which key? | A node's key, as a client, only reads, and its links are rationed. Widening that would touch every check of rights. So the command grants a program's key, and revokes it before it opens the cluster. The key's id follows from the restore's epoch, so nodes revoke it themselves if that ends first. |
 | In which order? | None. A part's pages ascend, so a worker merges a stripe's parts as it reads, and writes each page once. |
 | Into another shape? | The data goes the same way. The command turns the heap's books into a single file of no pages, and restores that. This step does not grow with the machines. |
 

@@ -25,6 +25,17 @@ Only the chosen design was built. The others lost on paper:
 - The planted bug that lets a replaying replica lead passed its first two tests. Its machine applies no ceiling, so it answers no read anyway. The test now asks the root who leads.
 - [The model](../../testing/model/src/replays.rs) was written just after the code. Its rule "caught up before voting" had no counterexample among three nodes, since both others have everything. It now leaves out the admission as a whole.
 
+## Spills
+A node with cold pages [could log only a sixteenth of its memory](../bugs/cold-replayer-stays-behind.md) until it had replayed. Only the last of these cures was built.
+
+| option | verdict |
+|---|---|
+| A base in mid-replay, which restates the later entries from the disk | It copies minutes of log for each base. |
+| A base that keeps the old one's place in the log | A new record, and every reader of the log must skip entries. Nor does it help a start that meets damage, which replays first and cannot write a base. |
+| **A fold into a file that no base names** | No format or protocol changes, and either kind of start can do it. A killed node loses the work, and a home has two files for a while. |
+
+A replaying replica also refused missed entries whose home was larger than its memory. The tests' homes were just small enough to hide that.
+
 ## Figures
 `bench/catch-up --steps vote --homes 6 --threads 32 --log-limit 1GiB`: three nodes on four cores of a machine with a load of 90, and one shared disk. A second node is killed as soon as the first votes. The new build had no LTO. Every run verified.
 
