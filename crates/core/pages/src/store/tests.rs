@@ -54,7 +54,7 @@ fn a_page_that_cannot_be_read_stays_pending_and_is_reported() {
     let (mut store, mut pager) = store_and_pager();
     assert_eq!(first_byte(&store, 0), Err(Pending(0)));
     while !answer_reads(&mut store, &mut pager, 0).is_empty() {}
-    assert!(pager.has_unreadable_page());
+    assert!(pager.take_alarm());
     assert_eq!(first_byte(&store, 0), Err(Pending(0)));
 }
 
