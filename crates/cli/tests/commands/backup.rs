@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
 use holdfast_admin::Surveyor;

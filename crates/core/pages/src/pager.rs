@@ -70,6 +70,7 @@ pub struct Port {
     node: Arc<Signals>,
     wishes: Mutex<Vec<(Location, PageNo)>>,
     arrivals: Mutex<Vec<Arrival>>,
+    unreadable: Mutex<Vec<PageNo>>,
     residency: Mutex<Residency>,
     most_cached_lines: AtomicU64,
     is_read: AtomicBool,
@@ -114,6 +115,11 @@ impl Port {
     /// Whether it expects readers, and many of them would still have to wait for pages that it is about to read in.
     pub fn is_warming(&self) -> bool {
         self.is_read.load(Relaxed) && !self.has_warmed.load(Relaxed) && self.residency().cold_pages > 0
+    }
+
+    /// The pages whose images have failed to be read several times over, since the last call. Whoever needs one waits for good.
+    pub fn take_unreadable_pages(&self) -> Vec<PageNo> {
+        std::mem::take(&mut lock(&self.unreadable))
     }
 
     /// Whether the store should be [tended](crate::PageStore::tend).
@@ -166,7 +172,8 @@ impl Port {
         *lock(&self.residency) = residency;
     }
 
-    pub(crate) fn report_unreadable(&self) {
+    pub(crate) fn report_unreadable(&self, page: PageNo) {
+        lock(&self.unreadable).push(page);
         self.node.has_unreadable_page.store(true, Relaxed);
     }
 }
@@ -225,9 +232,9 @@ impl Pager {
         self.signals.faults.load(Relaxed)
     }
 
-    /// Whether a page's image has failed to be read several times over. Whoever needs that page waits for good.
-    pub fn has_unreadable_page(&self) -> bool {
-        self.signals.has_unreadable_page.load(Relaxed)
+    /// Whether some store has found a page [unreadable](Port::take_unreadable_pages) since the last call.
+    pub fn take_alarm(&self) -> bool {
+        self.signals.has_unreadable_page.swap(false, Relaxed)
     }
 
     /// The store reads its cold pages from this file, which nothing else needs.

@@ -28,8 +28,8 @@ pub struct Node {
     pub state: String,
     pub problem: Option<String>,
     #[serde(default)]
-    #[serde(default)]
     pub cold_bytes: u64,
+    #[serde(default)]
     pub limps: bool,
     pub out_of_reach: bool,
     pub downtime_ms: u64,

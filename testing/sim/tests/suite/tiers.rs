@@ -334,12 +334,27 @@ fn a_cold_page_that_rots_under_its_leader_is_served_by_another_and_repaired() {
     let leader = scene.world.leader(GroupId::Home(0)).unwrap();
     scene.world.evict_unwritten_pages();
     scene.flip(leader, 1);
+    let process = scene.world.node(leader).unwrap().status(false).process;
     let began_at = scene.world.now();
     scene.assert_whole(1..2);
     assert!(scene.world.now() < began_at + 2 * SECOND);
     let is_sound = |world: &World| inspect(world.disk(leader).copy()).unwrap().is_sound();
     scene.world.run_for(100 * MILLI);
     assert!(scene.world.run_until(20 * SECOND, |world| world.is_whole() && is_sound(world)));
+    scene.assert_whole(0..PAGES);
+    assert_eq!(scene.world.node(leader).unwrap().status(false).process, process, "the node has restarted");
+}
+
+/// The fold of each node meets its own bad page, with none of them stopped.
+#[test]
+fn cold_pages_that_rot_under_all_running_nodes_are_repaired_and_never_read_wrongly() {
+    let mut scene = Scene::loaded();
+    scene.fold_all();
+    scene.world.evict_unwritten_pages();
+    (0..3).for_each(|node| scene.flip(node, u64::from(node)));
+    scene.count_up();
+    scene.fold_all();
+    scene.await_agreement();
     scene.assert_whole(0..PAGES);
 }
 

@@ -195,7 +195,7 @@ impl Pages {
             });
             match failures < Some(MOST_READ_FAILURES) {
                 true => self.port.read(page, location),
-                false => self.port.report_unreadable(),
+                false => self.port.report_unreadable(page),
             }
             return None;
         };

@@ -20,7 +20,7 @@ impl Node {
             // It lapses unless it is renewed, so a command that dies holds nobody up.
             self.cx.shared.write_limit = Some((limit, self.cx.clock.now + self.cx.timers.probation));
         }
-        if !order.is_empty() && self.job_orders.len() < MOST_WAITING {
+        if self.job_orders.len() < MOST_WAITING {
             self.job_orders.push((from, order));
         }
     }

@@ -28,9 +28,8 @@ impl Node {
         if homes.fold(false, |has_work, home| home.state.tend_pages() | has_work) {
             self.note_work();
         }
-        if self.cx.shared.pager.has_unreadable_page() && !self.cx.alarms.must_reread_disk {
-            tracing::error!("a cold page cannot be read, so the node starts again and repairs it");
-            self.cx.alarms.must_reread_disk = true;
+        if self.cx.shared.pager.take_alarm() {
+            self.replicas.stir_all().for_each(|replica| replica.give_up_unreadable_pages(&mut self.cx));
         }
         if may_page(&self.cx) && self.cx.room.needs_disk_measured() {
             self.disk_gauge.advance(&mut self.cx);

@@ -84,7 +84,7 @@ impl Restore {
             .start
             .make_room(self.groups.values_mut().filter_map(|it| it.machine.as_home()), &mut self.cx)
         {
-            if self.start.has_failed() || self.cx.shared.pager.has_unreadable_page() {
+            if self.start.has_failed() || self.cx.shared.pager.take_alarm() {
                 return self.start.ration.exhaust();
             }
             self.serve_spill();

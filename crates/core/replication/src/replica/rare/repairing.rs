@@ -1,11 +1,15 @@
 //! A replica whose files are damaged, and those that lend to it. See [`repair`](crate::replica::repair).
 
+use std::collections::BTreeSet;
+
+use holdfast_wire::disk::{Outline, Record, Remains};
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::message::{RepairMessage, ReplicaBody, ReplicaMessage};
 use holdfast_wire::status::Search;
 
 use crate::host::Host;
 use crate::machine::StateMachine;
+use crate::replica::repair::{Damage, Draft, Mending};
 use crate::replica::stored::Stored;
 use crate::replica::{Mode, Replica};
 
@@ -20,6 +24,41 @@ impl<M: StateMachine> Replica<M> {
     pub fn search_among(&mut self, lenders: Vec<NodeId>, cx: &Host<M::Shared>) -> Option<Search> {
         let is_mending = matches!(self.mode(cx), Mode::Repairing | Mode::Halted) && !self.has_gone_on();
         self.repair.search_among(lenders).filter(|_| is_mending)
+    }
+
+    /// Sets this replica aside if one of its cold pages cannot be read, as a start would. The node's other replicas go on.
+    pub fn give_up_unreadable_pages(&mut self, cx: &mut Host<M::Shared>) {
+        self.repair.give_up_unreadable_pages(cx);
+        let pages = self.machine.take_unreadable_pages();
+        if pages.is_empty() {
+            return;
+        }
+        let group = self.core.group;
+        // With fewer, the others could not go on meanwhile.
+        if self.mode(cx) != Mode::Normal || self.members().voters.len() < 3 || M::is_salvage(cx) {
+            tracing::error!(%group, "a cold page cannot be read, so the node starts again and repairs it");
+            cx.alarms.must_reread_disk = true;
+            return;
+        }
+        tracing::error!(%group, "a cold page cannot be read, so this replica is repaired from its peers");
+        self.process_ready(cx);
+        self.stop(cx);
+        self.repair.end_loans(&mut self.machine);
+        self.sender.close_all(&mut self.machine);
+        self.machine.follow();
+
+        let (at, members) = self.core.applied_state();
+        let mut outline = Outline::after(at);
+        self.core.log().after(at.index).for_each(|entry| outline.put(entry.at));
+        let (term, vote, blank) = (self.core.term(), self.core.raft.vote(), self.durability.is_blank());
+        let state = Some(Record::State { group, term, vote, commit: at.index, blank });
+        let remains =
+            Remains { may_have_held: outline.last, outline, state, is_final: true, lost_runs: Vec::new() };
+        let machine = std::mem::replace(&mut self.machine, M::empty(group, cx));
+        let mut mending =
+            Mending::new(group, remains, Some(Draft { machine, at, members, lost: BTreeSet::new() }));
+        mending.give_up_pages(pages, cx);
+        self.start_over(Stored::damaged(group, term, Damage::Mending(Box::new(mending)), cx), cx);
     }
 
     pub(in crate::replica) fn handle_while_repairing(
