@@ -20,6 +20,8 @@ const LINE_MEMORY_BYTES: u64 = (PAGE_MEMORY_BYTES - RECORD_BYTES) / LINES_PER_PA
 const FOLDED_DIRT_ONE_IN: u64 = 3;
 /// A follower may cache this fraction of its pages, however short the leaders are.
 const BUSY_ONE_IN: u64 = 16;
+/// While pages come and go, this fraction of the memory goes to the allocator's gaps and to the streams' buffers.
+const UNSEEN_ONE_IN: u64 = 8;
 
 /// One copy of a home's pages.
 pub(super) struct Store {
@@ -82,7 +84,7 @@ pub(super) fn share_memory(
     let pinned_bytes = sum(index_bytes) + sum(dirt_bytes);
     let spare_bytes = all_bytes.saturating_sub(pinned_bytes);
     let cache_bytes = spare_bytes.saturating_sub(cx.room.coming_bytes());
-    let most_lines = share_cache(stores, cache_bytes, most_cached_bytes);
+    let most_lines = share_cache(stores, cache_bytes, all_bytes / UNSEEN_ONE_IN, most_cached_bytes);
     let lacks = |store: &Store, lines: u64| lines < wanted_bytes(&store.residency) / LINE_MEMORY_BYTES;
     let lacks_cache =
         stores.iter().zip(&most_lines).any(|(store, &lines)| store.leads && lacks(store, lines));
@@ -108,7 +110,7 @@ pub(super) fn share_memory(
 }
 
 /// No limit if all fits. Otherwise leaders get what the followers' busy pages leave, and followers what the leaders do not want.
-fn share_cache(stores: &[Store], cache_bytes: u64, most_bytes: Option<u64>) -> Vec<u64> {
+fn share_cache(stores: &[Store], cache_bytes: u64, unseen_bytes: u64, most_bytes: Option<u64>) -> Vec<u64> {
     let sum = |leads: bool, of: fn(&Residency) -> u64| -> u64 {
         stores.iter().filter(|it| it.leads == leads).map(|it| of(&it.residency)).sum()
     };
@@ -116,7 +118,7 @@ fn share_cache(stores: &[Store], cache_bytes: u64, most_bytes: Option<u64>) -> V
     if most_bytes.is_none() && cache_bytes >= wanted[0] + wanted[1] {
         return vec![u64::MAX; stores.len()];
     }
-    let cache_bytes = cache_bytes.min(most_bytes.unwrap_or(u64::MAX));
+    let cache_bytes = cache_bytes.saturating_sub(unseen_bytes).min(most_bytes.unwrap_or(u64::MAX));
     let for_followers =
         cache_bytes.saturating_sub(wanted[1]).max((wanted[0] / BUSY_ONE_IN).min(cache_bytes / 4));
     let used_by_followers = sum(false, |it| it.cached_lines * LINE_MEMORY_BYTES).min(for_followers);
