@@ -34,4 +34,5 @@ def vote_and_kill(cluster: Cluster, limit_s: float) -> dict[str, float]:
     second.start()
     wait_for("both nodes to catch up", limit_s, lambda: cluster.status()["healthy"])
     spills = node.log.read_text()[seen:].count("the replay spills")
-    return {"vote_s": round(vote_s, 2), "whole_s": round(whole_s, 2), "replaying_at_kill": still_replaying, "spills": spills}
+    times = {"vote_s": round(vote_s, 2), "whole_s": round(whole_s, 2)}
+    return times | {"replaying_at_kill": still_replaying, "spills": spills}

@@ -87,7 +87,7 @@ impl Node {
             if ration.is_exceeded() {
                 self.cx.alarms.ending.get_or_insert(Ending::ReplayFailed);
             }
-            let Some((parts, progress)) = steps.pop_front_if(|_| has_room) else { return };
+            let Some((parts, progress)) = has_room.then(|| steps.pop_front()).flatten() else { return };
             start.may_spill |= matches!(parts.last(), Some(ReplayPart::Record(_)));
             self.take_step(parts, progress, &ration);
         }
