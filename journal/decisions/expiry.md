@@ -35,6 +35,17 @@ One home's state, by its own count, with 2,000 programs a day. Half crash with a
 | 3,200 | 1,196,520 bytes | 213,958 |
 | 48,000 | 1,196,520 | 213,960 |
 
+On real processes: three nodes with six homes, once each. Forty programs at a time attach, commit at every home and kill themselves, over 100 a second. The new build had its steps cut to 100 ms, so that a day took 15 s.
+The earlier one had real steps, so it had not packed any ledger yet, as it does after ten minutes. This is each node's anonymous memory:
+
+| after so many programs | `1b1e4761` | with expiry |
+|---|---|---|
+| 6,000 | 83, 83 and 83 MiB | 31, 29 and 29 MiB |
+| 15,000 | 177, 173 and 173 | 35, 29 and 34 |
+| 24,000 | | 38, 29 and 36 |
+
+One node stayed exactly flat. The other two still rose by 0.4 KB for each program, and we did not find whether that is the allocator or something that stays. Three homes' checkpoints, written minutes apart, took 127 to 143 KB each.
+
 ## Tests that changed
 Five tests demand an answer after several days, or count on outcomes that stay. They now run at level 2, where that still holds, and are otherwise as they were: `an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days`,
 `a_commit_that_waits_for_days_gets_its_answer`, `a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it`, `a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed` and `a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_stopped`.
