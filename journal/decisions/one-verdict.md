@@ -41,6 +41,9 @@ A node is now *crowded* while it waits for a core longer than it runs. These fig
 | The peers' longest trips raise the bar only for one that is silent or has long rounds. One that runs, and is late, has a bad link. | A late leader on crowded cores led for 1.3 to 1.5 s. | 0.5 to 0.6 s |
 | A relapse is a conviction after the node has got a home back. | Spells of one limp cost 25 s of rest. | 5 s |
 
+A later run on those machines had about 80 elections in seven minutes, after its founding. It had 250 homes in place of 750 and other changes too, so the two runs do not compare well.
+In 68 of its 70 verdicts fewer than two peers accused the node. So the rule on stolen time still moves homes while most peers are not crowded. We would next demand an accuser for it.
+
 **The simulator did not show the main cause of the late leader's miss.** On real processes, with those changes, it still led for up to 9 s. A trace of each beat showed trips of 122 to 150 ms against a standard of 40 to 70, times four.
 That was the allowance for queues: waits for a core of 7 or 8 ms, times eight. Release 0.3.0 had it too, but needed one moment at which it was low, and the new sum needs three in a row at most peers.
 A crowded node now leaves the allowance out for a peer that runs and is steadily late. It also counts as prompt at 25 ms, or as an heir it would never lose its excuse. [The check's record](../runs/checks-0.4-health.md#the-late-leader-on-crowded-cores-traced) has the runs.
