@@ -63,8 +63,8 @@ impl RecentLines {
     fn read_anew(&mut self, section: &mut Section, addr: Addr, into: &mut [u8]) -> Result<bool> {
         if let Some((line, range)) = locate(addr, into.len())
             && !section.is_read_only()
-            && self.has_table()
             && section.may_read_whole_line(addr, into.len())
+            && self.has_table()
         {
             let mut bytes = [0; LINE_BYTES];
             if !section.read_at_hand(Addr(line * LINE_BYTES as u64), &mut bytes)? {

@@ -22,7 +22,7 @@ use super::memory::{Bytes, Memory, Sight, len_of};
 use super::patch::{Hold, Kind, Patch};
 use super::stripe::{Stripe, Wanted};
 use super::survey;
-use super::workshop::{Errand, Workshop};
+use super::workshop::{Errand, Freed, Workshop};
 use crate::lock::lock;
 use crate::{Result, chance};
 
@@ -113,10 +113,10 @@ impl Heap {
         patch.into_iter().for_each(|patch| stock.add_spare(patch));
     }
 
-    fn recycle(&self, blocks: impl Iterator<Item = Bytes>) {
+    fn recycle(&self, blocks: impl Iterator<Item = Freed>) {
         let Some(workshop) = &self.workshop else { return };
         for block in blocks {
-            lock(workshop).recycle(self.books.leaf(block.start).stripe, block.start, len_of(&block));
+            lock(workshop).recycle(self.books.leaf(block.data.start).stripe, &block);
         }
     }
 
@@ -182,9 +182,9 @@ pub(crate) struct Allocator {
     /// A region's entries did not come in time, so it asks for no more.
     has_waited_for_region: bool,
     /// The small blocks that it has freed. Taking one of those again reads nothing new.
-    freed: SmallVec<[Bytes; 2]>,
+    freed: SmallVec<[Freed; 2]>,
     /// The blocks that it has taken from an executor's [`Workshop`].
-    reused: SmallVec<[Bytes; 2]>,
+    reused: SmallVec<[Freed; 2]>,
     /// In an executor: the patches that it has borrowed, as they were. Many runs are undone, and must use up no stock.
     borrowed: Vec<Patch>,
 }
@@ -243,7 +243,7 @@ impl Allocator {
         let Some(workshop) = &self.heap.workshop else { return };
         self.patches = self.borrowed.drain(..).rev().collect();
         for block in self.reused.iter().rev() {
-            lock(workshop).put_back(self.books().leaf(block.start).stripe, block.start, len_of(block));
+            lock(workshop).put_back(self.books().leaf(block.data.start).stripe, block);
         }
     }
 
@@ -259,7 +259,7 @@ impl Allocator {
         self.blocks += 1;
         if let Some(kind) = Kind::for_len(len) {
             let first = self.first_stripe(near);
-            if let Some(start) = self.reuse(memory, len, near.map(|_| first), first).await? {
+            if let Some(start) = self.reuse(memory, len, near, first).await? {
                 return Ok(Some(start));
             }
             for back in 0..books.stripes.min(MAX_STRIPES_TRIED) {
@@ -275,24 +275,25 @@ impl Allocator {
         self.alloc_in_gap(memory, len, alignment(len)).await
     }
 
-    /// Takes a block that this try has freed, on the `wanted` stripe if one is, or that earlier calls have on the `usual` one.
+    /// Takes a block that earlier calls have freed on the stripe, or that this try has: on any, if it need be `near` nothing.
     async fn reuse(
         &mut self,
         memory: &mut impl Memory,
         len: u64,
-        wanted: Option<u64>,
-        usual: u64,
+        near: Option<u64>,
+        stripe: u64,
     ) -> Result<Option<u64>> {
         let books = self.books();
-        let fits = |block: &Bytes| {
-            len_of(block) == len && wanted.is_none_or(|it| books.leaf(block.start).stripe == it)
+        let fits = |Freed { data, .. }: &Freed| {
+            len_of(data) == len && (near.is_none() || books.leaf(data.start).stripe == stripe)
         };
         let start = match self.freed.iter().rposition(fits) {
-            Some(place) => Some(self.freed.remove(place).start),
+            Some(place) => Some(self.freed.remove(place).data.start),
             None => {
-                let start = self.heap.workshop.as_ref().and_then(|it| lock(it).reuse(usual, len));
-                self.reused.extend(start.map(|start| start..start + len));
-                start
+                let is_busy = near.map(|near| memory.is_of_busy_structure(near));
+                let block = self.heap.workshop.as_ref().and_then(|it| lock(it).reuse(stripe, len, is_busy));
+                self.reused.extend(block.clone());
+                block.map(|block| block.data.start)
             }
         };
         let Some(start) = start else { return Ok(None) };
@@ -320,7 +321,7 @@ impl Allocator {
         let Some(data) = survey::block_from(self.heap.whole(), memory, start).await? else { return Ok(None) };
         let len = len_of(&data);
         if len <= CELL && self.freed.len() < MAX_FREED {
-            self.freed.push(data.clone());
+            self.freed.push(Freed { data: data.clone(), was_busy: memory.is_of_busy_structure(start) });
         }
         Block::new(self.books(), data).release(memory)?;
         Ok(Some(len))
@@ -361,7 +362,7 @@ impl Allocator {
             // The whole patch, since the caller may foresee several blocks.
             ranges.push(self.books().entries(&patch.data()));
             self.patches.push(patch);
-            Some(ranges)
+            Some(ranges.into_vec())
         };
         foresee().unwrap_or_default()
     }

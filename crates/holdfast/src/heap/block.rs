@@ -9,7 +9,7 @@ use holdfast_wire::space::RUN_BYTES;
 use smallvec::SmallVec;
 
 use super::books::{self, Books, COVERED, COVERED_FIRST, Era, FAN_OUT, Node, PAGE};
-use super::memory::{Bytes, Memory, len_of};
+use super::memory::{Bytes, Content, Memory, len_of};
 use crate::Result;
 
 /// How one block appears in the books.
@@ -73,8 +73,8 @@ impl Block {
     }
 
     /// The bytes of the books that are all zero exactly when nothing overlaps the block.
-    pub fn evidence(&self) -> Vec<Bytes> {
-        let mut ranges: Vec<Bytes> = self.parts.iter().map(|part| self.books.entries(part)).collect();
+    pub fn evidence(&self) -> SmallVec<[Bytes; 6]> {
+        let mut ranges = SmallVec::from_iter(self.parts.iter().map(|part| self.books.entries(part)));
         ranges.extend(self.shares().map(|(node, _)| self.books.mark(node)).map(|mark| mark..mark + 1));
         for &(first, n) in &self.stretches {
             let counts = self.books.count(first);
@@ -114,18 +114,21 @@ impl Block {
     /// Enters the block as one of this era. None strikes it out.
     pub(super) fn record(&self, memory: &mut impl Memory, era: Option<Era>) -> Result<()> {
         let (books, taken) = (&self.books, era.is_some());
-        let mut put = |offset, mut bytes: Vec<u8>| {
+        let mut put = |offset, bytes: &mut [u8]| {
             if !taken {
                 bytes.fill(0);
             }
-            memory.write(offset, &bytes)
+            memory.write(offset, bytes)
         };
         for part in &self.parts {
-            put(books.entries(part).start, books::inside_entries(len_of(part)))?;
+            let range = books.entries(part);
+            let mut entries = Content::from_elem(0, len_of(&range) as usize);
+            books::fill_inside(&mut entries);
+            put(range.start, &mut entries)?;
         }
         put(
-            books.entries(&(self.data.start..self.data.start)).start,
-            books::header(len_of(&self.data), era.unwrap_or(Era::Old)).into_vec(),
+            books.entry_at(self.data.start),
+            &mut books::header(len_of(&self.data), era.unwrap_or(Era::Old)),
         )?;
         self.record_in_trees(memory, taken)
     }

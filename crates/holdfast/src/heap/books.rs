@@ -298,10 +298,6 @@ pub(super) fn is_start(entry: u16) -> bool {
     entry & START != 0
 }
 
-pub(super) fn inside_entries(data_bytes: u64) -> Vec<u8> {
-    INSIDE.to_le_bytes().repeat((data_bytes / GRANULE) as usize)
-}
-
 pub(crate) fn fill_inside(entries: &mut [u8]) {
     entries.as_chunks_mut().0.fill(INSIDE.to_le_bytes());
 }

@@ -4,7 +4,7 @@ use holdfast_wire::Layout;
 use holdfast_wire::space::Extent;
 
 use super::books::{Books, FAMILY_BYTES, FAN_OUT, Family, GRANULE, PAGE};
-use super::memory::{Bytes, Memory, Sight, len_of};
+use super::memory::{Bytes, Content, Memory, Sight, len_of};
 use super::{allocator, survey};
 use crate::Result;
 use crate::wait::block_on;
@@ -64,7 +64,7 @@ impl<R: FnMut(&[Extent]) -> Option<Vec<Vec<u8>>>> Memory for Onlooker<R> {
         Some(answers?.concat())
     }
 
-    async fn read(&mut self, _: &[Bytes]) -> Result<Vec<u8>> {
+    async fn read(&mut self, _: &[Bytes]) -> Result<Content> {
         unreachable!("a search by peeks does nothing else")
     }
 

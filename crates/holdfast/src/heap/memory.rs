@@ -2,16 +2,22 @@
 
 use std::ops::Range;
 
+use holdfast_wire::space::LINE_BYTES;
+use smallvec::SmallVec;
+
 use super::books::Era;
 use crate::{Error, Result};
 
 /// Some bytes, by protocol offset.
 pub(crate) type Bytes = Range<u64>;
 
+/// What has been read. A small block's allocation reads no more than a line at a time.
+pub(crate) type Content = SmallVec<[u8; LINE_BYTES]>;
+
 /// One try's view of memory, by protocol offset.
 pub(crate) trait Memory {
     /// The ranges one after another, fetched side by side. The try fails if they change before it commits.
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>>;
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Content>;
     /// Like `read`, but only a hint: it conflicts with nobody, and may be stale and lack the try's own
     /// writes. None if a home is not answering, which does the try no harm.
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>>;
@@ -44,6 +50,11 @@ pub(crate) trait Memory {
         true
     }
 
+    /// A hint: whether an executor runs this try, and has found the byte by pointers from a busy line.
+    fn is_of_busy_structure(&self, _offset: u64) -> bool {
+        false
+    }
+
     /// A hint that the range will be read, perhaps by other tries. It does not wait.
     fn fetch_ahead(&mut self, _range: Bytes) {}
 
@@ -70,7 +81,7 @@ impl Sight {
     /// Only a peek can come back with nothing.
     pub async fn look(self, memory: &mut impl Memory, ranges: &[Bytes]) -> Result<Option<Vec<u8>>> {
         match self {
-            Sight::Exact => memory.read(ranges).await.map(Some),
+            Sight::Exact => Ok(Some(memory.read(ranges).await?.into_vec())),
             Sight::Peek => Ok(memory.peek(ranges).await),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, RUN_BYTES};
 
 use super::books::{self, Books, Era, PAGE};
-use super::memory::{Bytes, Memory, len_of, word};
+use super::memory::{Bytes, Content, Memory, len_of, word};
 use super::roots::{self, RootValue};
 use crate::{Result, block_on};
 
@@ -80,8 +80,8 @@ impl<P: Paper> Transcript<P> {
 }
 
 impl<P: Paper> Memory for Transcript<P> {
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
-        Ok(self.copy(ranges))
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Content> {
+        Ok(self.copy(ranges).into())
     }
 
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {

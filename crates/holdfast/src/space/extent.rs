@@ -1,7 +1,7 @@
 //! Finding the block of an object that a try is about to use, with as few conflicts as may be.
 
 use super::OneCall;
-use crate::heap::memory::{Bytes, Memory};
+use crate::heap::memory::{Bytes, Content, Memory};
 use crate::heap::survey;
 use crate::lock::lock;
 use crate::{Addr, Allocation, AsyncSection, Result};
@@ -64,9 +64,9 @@ impl AsyncSection {
 struct Peeking<'a>(&'a mut AsyncSection);
 
 impl Memory for Peeking<'_> {
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Content> {
         match self.peek(ranges).await {
-            Some(bytes) => Ok(bytes),
+            Some(bytes) => Ok(bytes.into()),
             None => Memory::read(self.0, ranges).await,
         }
     }

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use super::OneCall;
 use super::load::record;
@@ -11,7 +12,7 @@ use super::witnesses::Witnesses;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, Era, GRANULE, PAGE};
 use crate::heap::checks::{Checks, HeapRuns};
-use crate::heap::memory::{Bytes, Memory, len_of};
+use crate::heap::memory::{Bytes, Content, Memory, len_of};
 use crate::heap::roots::{self, Agreements, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result, Section, block_on};
@@ -418,15 +419,16 @@ impl Section {
 }
 
 impl Memory for AsyncSection {
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Content> {
         if ranges.len() > 1 {
             Memory::prefetch(self, ranges).await?;
         }
-        let mut bytes = Vec::new();
+        let mut bytes = Content::from_elem(0, ranges.iter().map(len_of).sum::<u64>() as usize);
+        let mut from = 0;
         for range in ranges {
-            let from = bytes.len();
-            bytes.resize(from + len_of(range) as usize, 0);
-            self.read_at(range.start, &mut bytes[from..]).await?;
+            let to = from + len_of(range) as usize;
+            self.read_at(range.start, &mut bytes[from..to]).await?;
+            from = to;
         }
         Ok(bytes)
     }
@@ -472,6 +474,10 @@ impl Memory for AsyncSection {
         self.attempt.is_reachable(offset)
     }
 
+    fn is_of_busy_structure(&self, offset: u64) -> bool {
+        self.in_executor.as_ref().is_some_and(|run| run.workspace.is_reached(offset))
+    }
+
     fn fetch_ahead(&mut self, range: Bytes) {
         self.attempt.fetch_ahead(range.start, len_of(&range));
     }
@@ -502,6 +508,6 @@ impl Memory for AsyncSection {
     }
 }
 
-fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
+fn with_lengths(ranges: &[Bytes]) -> SmallVec<[(u64, usize); 8]> {
     ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
 }

@@ -101,10 +101,14 @@ impl Batch {
         }
         let not_before = if planted(Bug::BatchSentBeforeItsPredecessorsTime) { Time::ZERO } else { saved_at };
         let is_behind = sessions.time() < not_before;
-        let homes = shares.iter().map(|&(home, _)| home);
-        let unsynced =
-            homes.filter(|&home| with_new_lines.contains(home) || (is_behind && with_reads.contains(home)));
-        let syncs = unsynced.map(|home| (home, sessions.sync(home, not_before, now))).collect();
+        let mut syncs = SmallVec::new();
+        for &(home, _) in &shares {
+            if with_new_lines.contains(home) {
+                syncs.push((home, sessions.sync(home, not_before, now)));
+            } else if is_behind && with_reads.contains(home) {
+                syncs.push((home, sessions.sync_once(home, not_before, now)));
+            }
+        }
         let map = workspace.map();
         let id = map.new_id(last_voter.unwrap_or(shares[caller.number as usize % shares.len()].0));
         let commit = Commit {

@@ -23,6 +23,8 @@ const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
 /// A batch must have so many calls for each one that its anchor has in flight. It saves them a wait, but small batches cost the homes more.
 const CALLS_PER_FLIGHT: usize = 3;
 const MAX_BATCHES: usize = 1 << 13;
+/// Packing so many takes about as long as a round trip within a rack.
+const LINES_OF_LARGE_BATCH: usize = 1 << 9;
 /// An ended batch of more lines does not leave its memory to the next.
 const MAX_LINES_TO_REUSE: usize = 1 << 10;
 
@@ -88,6 +90,12 @@ impl Batches {
     /// An open batch that clashes with this sealed one.
     pub fn find_successor(&self, batch: BatchNo) -> Option<BatchNo> {
         self.open.iter().copied().find(|&open| self[open].after.contains(&batch))
+    }
+
+    /// An open batch of many lines that waits for this one alone.
+    pub fn find_large_successor(&self, batch: BatchNo) -> Option<BatchNo> {
+        let is_meant = |it: &Batch| it.after[..] == [batch] && it.log.lines.len() >= LINES_OF_LARGE_BATCH;
+        self.open.iter().copied().find(|&open| is_meant(&self[open]))
     }
 
     /// For a line of the run that has just ended.

@@ -11,6 +11,7 @@ use holdfast_wire::time::Time;
 use super::Executor;
 use super::queue::Awaited;
 use super::store::{BatchNo, LINES_PER_PAGE, line_at, numbers};
+use super::supply::Parts;
 use crate::port::{Caller, Done, Failure, News, Note, Task, TryNo};
 
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
@@ -97,13 +98,23 @@ impl Executor {
 
     fn keep(&mut self, batch: BatchNo, saved_at: Time) {
         self.workspace.saved_at = self.workspace.saved_at.max(saved_at);
+        // A large successor takes long to pack, and its homes can vouch for this commit meanwhile.
+        if let Some(successor) = self.batches.find_large_successor(batch) {
+            for home in self.batches[successor].needs.all.iter() {
+                self.sessions.sync_once(home, saved_at, self.now);
+            }
+            self.has_urgent_orders = true;
+        }
         if self.batches[batch].log.is_hidden {
             self.show(batch, true);
         }
+        let mut brought = Vec::new();
         for &(_, call) in &self.batches[batch].calls {
-            self.queue.remove_saved(call, saved_at);
+            brought.extend(self.queue.remove_saved(call, saved_at).into_iter().flat_map(|call| call.reads));
         }
         self.end_batch(batch, Some(saved_at));
+        let mut parts = Parts { workspace: &mut self.workspace, sessions: &mut self.sessions };
+        self.supply.return_brought(&brought, &self.queue, &mut parts);
     }
 
     fn lose(&mut self, batch: BatchNo, failure: Failure) {

@@ -15,11 +15,12 @@ use std::ops::Range;
 
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::message::{Call, ProcedureId};
-use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, SPACE_BASE};
+use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, SPACE_BASE, distance_of, each_line};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::log::Undo;
 use super::store::{Line, LineNo, State, Store, UNREACHED, Usage, line_at, words};
 
 /// Pointers this close to a busy line go first, and are followed even if that pushes other lines out.
@@ -32,7 +33,9 @@ const MAX_OBJECT_BYTES: u64 = 1024;
 const ARRAY_STREAK: u32 = 16;
 const FREED_IN_A_ROW: u32 = 3;
 const MAX_REFUSALS: u8 = 6;
-const FOLLOWED_BITS: u32 = 9;
+const FOLLOWED_BITS: u32 = 10;
+const FOLLOWED: usize = 1 << FOLLOWED_BITS;
+const MAX_RENEWED: usize = 8;
 /// How many pointers ahead of the crawl the processor fetches what that will look at.
 const LOOK_AHEAD: usize = 4;
 const INPUT_WORDS: usize = 16;
@@ -119,7 +122,7 @@ pub struct Crawler {
     refused_pointers: Vec<Pointer>,
     retry_at: Now,
     /// Some pointers that have been followed, by their hash. Calls mostly move such pointers about.
-    followed: Box<[u64; 1 << FOLLOWED_BITS]>,
+    followed: Box<[u64; FOLLOWED + 1]>,
     /// For each procedure and each of the first words of its input: how many lines its calls have missed where that points.
     named: FxHashMap<ProcedureId, [u8; INPUT_WORDS]>,
     pub wishes: Vec<Wish>,
@@ -131,6 +134,12 @@ pub struct Crawler {
 fn lines_of(offset: u64, len: u64) -> Range<LineNo> {
     let end = (offset + len).min((offset + 1).next_multiple_of(PAGE_BYTES as u64));
     line_at(offset)..line_at(end - 1) + 1
+}
+
+/// Rules out most other words, at a fraction of what it costs to ask the [`Geometry`].
+#[inline]
+fn may_be_address(word: u64) -> bool {
+    word.wrapping_sub(SPACE_BASE) < OFFSET_LIMIT
 }
 
 fn hash(word: u64) -> usize {
@@ -148,7 +157,7 @@ impl Crawler {
             refused: Vec::new(),
             refused_pointers: Vec::new(),
             retry_at: Now::ZERO,
-            followed: Box::new([0; 1 << FOLLOWED_BITS]),
+            followed: Box::new([0; FOLLOWED + 1]),
             named: FxHashMap::default(),
             wishes: Vec::new(),
             unexplored: Vec::new(),
@@ -157,11 +166,14 @@ impl Crawler {
 
     /// The lines of the objects that this line points to. Where the books do not tell an object's length, it is a guess.
     pub fn targets(&self, line: &Line, store: &Store) -> impl Iterator<Item = Range<LineNo>> {
-        line.words().filter_map(|word| self.geometry.offset_of(word)).map(|offset| {
-            let entries = store.get(line_at(self.geometry.entry_of(offset))).filter(|it| it.is_visible());
-            let len = entries.and_then(|entries| self.geometry.block_len(offset, &entries.bytes));
-            lines_of(offset, len.map_or(ASSUMED_OBJECT_BYTES, |len| len.clamp(1, MAX_OBJECT_BYTES)))
-        })
+        line.words()
+            .filter(|&word| may_be_address(word))
+            .filter_map(|word| self.geometry.offset_of(word))
+            .map(|offset| {
+                let entries = store.get(line_at(self.geometry.entry_of(offset))).filter(|it| it.is_visible());
+                let len = entries.and_then(|entries| self.geometry.block_len(offset, &entries.bytes));
+                lines_of(offset, len.map_or(ASSUMED_OBJECT_BYTES, |len| len.clamp(1, MAX_OBJECT_BYTES)))
+            })
     }
 
     /// Whether the line is to have no hold, since every allocation in the cluster would wait for its recall.
@@ -188,13 +200,6 @@ impl Crawler {
         self.named.entry(call.procedure).or_default()[place] = count as u8;
     }
 
-    /// A line that has been scanned held these bytes.
-    pub fn note_followed(&mut self, bytes: [u8; LINE_BYTES]) {
-        for word in words(bytes).filter(|&word| self.geometry.offset_of(word).is_some()) {
-            self.followed[hash(word)] = word;
-        }
-    }
-
     /// Calls gather at this line.
     pub fn start_at(&mut self, line: LineNo, is_deep: bool, store: &mut Store) {
         self.reach(Wish { distance: 0, is_deep, ..Wish::plain(line) }, store);
@@ -207,9 +212,7 @@ impl Crawler {
 
     /// An object begins in this line.
     pub fn wish_for_books(&mut self, line: LineNo) {
-        if let Some(offset) =
-            self.geometry.offset_of(SPACE_BASE + holdfast_wire::space::distance_of(line * LINE_BYTES as u64))
-        {
+        if let Some(offset) = self.geometry.offset_of(SPACE_BASE + distance_of(line * LINE_BYTES as u64)) {
             self.wishes.push(Wish::plain(line_at(self.geometry.entry_of(offset))));
         }
     }
@@ -217,7 +220,7 @@ impl Crawler {
     /// The line has become visible.
     pub fn note_arrival(&mut self, line: &Line) {
         if line.distance != UNREACHED {
-            self.scan(line, line.distance, None, &[]);
+            self.scan(line);
         }
         for pointer in self.unmeasured.remove(&line.number).into_iter().flatten() {
             self.near.push_front(pointer);
@@ -249,32 +252,62 @@ impl Crawler {
         }
     }
 
-    /// A call has written the line, so what it points to now is likely to be needed soon. The call has freed the `renewed` lines and
-    /// allocated them again, so an old pointer to one of them leads to something new.
-    pub fn note_write(&mut self, line: &Line, before: Option<[u8; LINE_BYTES]>, renewed: &[LineNo]) {
-        if line.distance != UNREACHED {
-            self.scan(line, 0, before, renewed);
+    /// A call has made these writes, so what their lines point to now is likely to be needed soon.
+    pub fn note_writes(&mut self, writes: &[Undo], store: &Store) {
+        // By their addresses: the lines that the call has freed and allocated again. An old pointer to one leads to something new.
+        let mut renewed = SmallVec::<[u64; MAX_RENEWED]>::new();
+        for undo in writes.iter().filter(|undo| undo.was_reached) {
+            for word in undo.before.into_iter().flat_map(words) {
+                // Whatever is no pointer goes to a spare place. A branch would often be mispredicted.
+                self.followed[if may_be_address(word) { hash(word) } else { FOLLOWED }] = word;
+            }
+            if store[undo.place].distance == UNREACHED && renewed.len() < MAX_RENEWED {
+                renewed.push(line_at(SPACE_BASE + distance_of(undo.line * LINE_BYTES as u64)));
+            }
+        }
+        for undo in writes {
+            let line = &store[undo.place];
+            if line.distance == UNREACHED {
+                continue;
+            }
+            // What a busy line points to now is next in turn, and may so far have lain at the edge of a shallow crawl.
+            let follows_all = line.distance == 0 && !line.is_crawled_deeply;
+            let mut news = 0;
+            for (place, (word, former)) in line.words().zip(words(undo.before.unwrap_or([0; _]))).enumerate()
+            {
+                let is_new = (word != former) & (follows_all | (self.followed[hash(word)] != word));
+                news |= u8::from(is_new & may_be_address(word)) << place;
+            }
+            for &number in &renewed {
+                for (place, word) in line.words().enumerate() {
+                    news |= u8::from(line_at(word) == number) << place;
+                }
+            }
+            if news != 0 {
+                self.follow(line, 0, news);
+            }
         }
     }
 
-    fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>, renewed: &[LineNo]) {
-        let distance = (distance + 1).min(UNREACHED - 1);
-        let is_deep = line.is_crawled_deeply;
-        if is_deep && line.distance == 0 && before.is_none() {
+    fn scan(&mut self, line: &Line) {
+        if line.is_crawled_deeply && line.distance == 0 {
             self.unexplored.push(line.number);
         }
+        let pointers = line.words().enumerate().map(|(place, word)| u8::from(may_be_address(word)) << place);
+        self.follow(line, line.distance, pointers.sum());
+    }
+
+    /// `places` has a bit for each of the line's words that is to be followed.
+    fn follow(&mut self, line: &Line, distance: u8, places: u8) {
+        let distance = (distance + 1).min(UNREACHED - 1);
+        let is_deep = line.is_crawled_deeply;
         let queue = match distance {
             ..=NEAR => &mut self.near,
             _ if is_deep => &mut self.far,
             _ => return,
         };
-        // What a busy line points to now is next in turn, and may so far have lain at the edge of a shallow crawl.
-        let follows_all = before.is_none() || (line.distance == 0 && !is_deep);
-        let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
-        for (place, (word, former)) in words.enumerate() {
-            if let Some(offset) = self.geometry.offset_of(word)
-                && (word != former && (follows_all || self.followed[hash(word)] != word)
-                    || renewed.contains(&line_at(offset)))
+        for place in each_line(places.into()) {
+            if let Some(offset) = self.geometry.offset_of(u64::from_le_bytes(line.bytes.as_chunks().0[place]))
                 && queue.len() < MAX_POINTERS_WAITING
             {
                 let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
@@ -350,7 +383,7 @@ impl Crawler {
             {
                 wish.mark(line);
                 if matches!(line.state, State::Ready | State::Shared) {
-                    self.scan(line, wish.distance, None, &[]);
+                    self.scan(line);
                 }
             }
             Some(_) => {}

@@ -25,6 +25,12 @@ fn poll(pending: &mut Pending, context: &mut Context) -> Option<Result<Done, Fai
     Some(result)
 }
 
+fn tell(executor: &mut Executor, port: &mut impl Port) {
+    let orders = executor.flush();
+    executor.notes.extend((!orders.is_empty()).then_some(Note(News::Orders(orders))));
+    executor.notes.drain(..).for_each(|note| port.tell(note));
+}
+
 /// Executes calls for the whole cluster until there are none, its epoch or its timeline ends, or the procedures say so. A coordinator
 /// serves one executor of each key at a time, and starting another ends the one before. `new_port` makes ports to that coordinator.
 pub async fn execute<P: Port>(
@@ -49,9 +55,7 @@ pub async fn execute<P: Port>(
             break;
         }
         executor.set_now(port.now());
-        let orders = executor.flush();
-        executor.notes.extend((!orders.is_empty()).then_some(Note(News::Orders(orders))));
-        executor.notes.drain(..).for_each(|note| port.tell(note));
+        tell(&mut executor, &mut port);
         executor.send_sealed();
         executor.ask_for_stamp();
         for (purpose, task) in executor.tasks.drain(..) {
@@ -81,6 +85,9 @@ pub async fn execute<P: Port>(
             None => {}
         }
         results.drain(..).for_each(|(purpose, result)| executor.handle_result(purpose, result));
+        if std::mem::take(&mut executor.has_urgent_orders) && !executor.is_over {
+            tell(&mut executor, &mut port);
+        }
     }
     tasks.iter().for_each(|&(purpose, _)| executor.abandon(purpose));
     executor.end().into_iter().for_each(|note| port.tell(note));

@@ -24,6 +24,10 @@ impl Homes {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = HomeId> {
+        self.0.iter().copied()
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }

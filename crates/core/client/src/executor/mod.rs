@@ -153,6 +153,8 @@ struct Executor {
     /// There is a better executor, which probably needs its lines. So it ends as soon as it has no calls, and not after a while.
     is_superseded: bool,
     next_moment: Now,
+    /// They should leave before the next round's work.
+    has_urgent_orders: bool,
     notes: Vec<Note>,
     tasks: Vec<(Purpose, Task)>,
 }
@@ -185,6 +187,7 @@ impl Executor {
             last_busy_at: now,
             is_superseded: false,
             next_moment: now,
+            has_urgent_orders: false,
             notes: Vec::new(),
             tasks: Vec::new(),
             shared,

@@ -1,7 +1,7 @@
 //! Turning what a batch has done into the ops of its prepares.
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::ops::{Op, OpsBuilder, RunsBuilder};
 use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 
@@ -62,6 +62,11 @@ impl Item {
         (self.order % PAGE_BYTES as u64) as u16
     }
 
+    /// As a mask of its page's lines.
+    fn line(self) -> u64 {
+        1 << (usize::from(self.start()) / LINE_BYTES)
+    }
+
     /// Whether one op can say both: writes to neighbouring lines, or adds to one word.
     fn goes_with(&self, next: &Item) -> bool {
         let step = if self.access == Access::Added { 0 } else { LINE_BYTES as u64 };
@@ -93,7 +98,7 @@ pub fn pack(batch: BatchNo, log: &Log, witnesses: impl Iterator<Item = HomeId>, 
     items.sort_unstable_by_key(|item| item.order);
 
     let mut ops = OpsBuilder::within(Vec::with_capacity(items.len() * (LINE_BYTES + 16)));
-    let mut bytes = Vec::with_capacity(4 * LINE_BYTES);
+    let mut buffers = (Vec::with_capacity(4 * LINE_BYTES), RunsBuilder::default());
     let mut ahead = items.iter().skip(PREFETCH_DISTANCE);
     for share in items.chunk_by(|a, b| a.home() == b.home()) {
         let (home, ops_before) = (share[0].home(), ops.len_bytes());
@@ -101,7 +106,7 @@ pub fn pack(batch: BatchNo, log: &Log, witnesses: impl Iterator<Item = HomeId>, 
             for later in ahead.by_ref().take(of_page.len()).filter(|it| it.access == Access::Updated) {
                 prefetch(&store[log.writes[later.entry as usize].place].bytes);
             }
-            pack_page(of_page, log, store, &mut bytes, &mut ops);
+            pack_page(of_page, log, store, &mut buffers, &mut ops);
         }
         packed.shares.push((home, (ops.len_bytes() - ops_before) as u32));
         if share.iter().any(|item| matches!(item.access, Access::Updated | Access::Read)) {
@@ -114,16 +119,33 @@ pub fn pack(batch: BatchNo, log: &Log, witnesses: impl Iterator<Item = HomeId>, 
     Packed { ops: ops.into_packed(), ..packed }
 }
 
-fn pack_page(items: &[Item], log: &Log, store: &Store, bytes: &mut Vec<u8>, ops: &mut OpsBuilder) {
+fn pack_page(
+    items: &[Item],
+    log: &Log,
+    store: &Store,
+    (bytes, runs): &mut (Vec<u8>, RunsBuilder),
+    ops: &mut OpsBuilder,
+) {
     let page = items[0].page();
     let mut only_read = 0;
+    let undo_of = |item: &Item| &log.writes[item.entry as usize];
+    let updated = || items.iter().filter(|item| item.access == Access::Updated);
+    let mask = updated().fold(0_u64, |mask, item| mask | item.line());
+    // A home validates, locks and unlocks each op by itself.
+    let is_scattered = (mask & !(mask << 1)).count_ones() > 1;
+    if is_scattered {
+        runs.clear();
+        for item in updated() {
+            let (skipped, bytes) = changed_part(undo_of(item), store);
+            runs.push(usize::from(item.start()) + skipped, bytes);
+        }
+        ops.push(Op::Scatter { lines: Lines { page, mask }, read: true, runs: runs.runs() });
+    }
     for stretch in items.chunk_by(Item::goes_with) {
         let start = stretch[0].start();
-        let undo_of = |item: &Item| &log.writes[item.entry as usize];
         match (stretch[0].access, stretch) {
-            (Access::Read, _) => {
-                stretch.iter().for_each(|it| only_read |= 1 << (usize::from(it.start()) / LINE_BYTES))
-            }
+            (Access::Read, _) => stretch.iter().for_each(|item| only_read |= item.line()),
+            (Access::Updated, _) if is_scattered => {}
             (Access::Updated, [item]) => {
                 let (skipped, bytes) = changed_part(undo_of(item), store);
                 ops.push(Op::Write { page, start: start + skipped as u16, read: true, bytes });

@@ -311,10 +311,10 @@ impl Queue {
     }
 
     /// A batch has committed with the call. If that was cancelled meanwhile it may be back, with another ticket.
-    pub fn remove_saved(&mut self, id: CallId, saved_at: Time) {
+    pub fn remove_saved(&mut self, id: CallId, saved_at: Time) -> Option<Call> {
         let ticket = *self.tickets.entry(id).or_default();
-        self.take(ticket);
         self.saved[id.id.witness as usize].push_back((id, saved_at));
+        self.take(ticket).map(|queued| queued.call)
     }
 
     /// The witness has vouched for this time.

@@ -187,6 +187,14 @@ impl Sessions {
         session.round
     }
 
+    /// Like [`Sessions::sync`], but the last one will do if it has asked for that time.
+    pub fn sync_once(&mut self, home: HomeId, time: Time, now: Now) -> u64 {
+        match self.session(home).filter(|session| session.asked >= time) {
+            Some(session) => session.round,
+            None => self.sync(home, time, now),
+        }
+    }
+
     pub fn has_answered(&self, home: HomeId, round: u64) -> bool {
         self.session(home).is_some_and(|session| session.answered >= round)
     }

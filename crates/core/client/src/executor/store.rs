@@ -30,6 +30,8 @@ pub const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 pub const UNREACHED: u8 = u8::MAX;
 /// How many sweeps of eviction a line survives once a call has used it. One that was only crawled survives none.
 pub const CREDIT_FOR_USE: u8 = 2;
+/// A line that has left its crowd is summoned for twice at most.
+pub const MAX_HEAT: u8 = 16;
 /// With its share of the index.
 pub const BYTES_PER_LINE: usize = size_of::<Line>() + INDEX_BYTES_PER_LINE;
 /// The index has room for twice this, since eviction spares some lines.
@@ -122,8 +124,8 @@ pub struct Line {
     pub is_unused_neighbour: bool,
     /// How often the crawler has asked for it in vain.
     pub refusals: u8,
-    /// A call in a crowd has used it, since it came or since a call was last summoned for it.
-    pub is_hot: bool,
+    /// How many calls in a crowd have used it, up to [`MAX_HEAT`]. Each call that is summoned for it halves that.
+    pub heat: u8,
 }
 
 impl Line {
@@ -287,7 +289,7 @@ impl Store {
             is_in_large_object: false,
             is_unused_neighbour: false,
             refusals: 0,
-            is_hot: false,
+            heat: 0,
         };
         match self.lines.get_mut(place) {
             Some(vacant) => *vacant = line,

@@ -15,8 +15,8 @@ use holdfast_wire::time::Time;
 use super::log::{Add, Embargo, Log, Undo};
 use super::mixing::Homes;
 use super::store::{
-    BatchNo, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, Place, State, Store, Touch, UNREACHED, Usage,
-    line_at,
+    BatchNo, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, MAX_HEAT, Place, State, Store, Touch, UNREACHED,
+    Usage, line_at,
 };
 use crate::port::Failure;
 use crate::shared::SlotMap;
@@ -28,6 +28,8 @@ pub(super) fn is_of_books(line: LineNo, border: Border) -> bool {
 
 /// A run that touches more than this would hold up the calls beside it, so it belongs in its caller's process.
 pub(super) const MAX_LINES_PER_RUN: usize = 1 << 14;
+/// An add is joined to one of so many before it, if that is to the same word.
+const RECENT_ADDS: usize = 8;
 /// What a stopped run is told. Its procedure returns that like any conflict, and is run again.
 const STOPPED: Failure = Failure::Conflict(None);
 
@@ -53,7 +55,6 @@ pub(super) enum Stop {
 #[derive(Default)]
 pub struct Workspace {
     pub(super) store: Store,
-    /// The first line of the heap's books.
     pub(super) border: Border,
     pub(super) embargo: Embargo,
     /// No batch has committed later.
@@ -72,6 +73,8 @@ pub struct Workspace {
     pub(super) missing: Vec<LineNo>,
     /// The homes of all that it has read or changed.
     pub(super) homes: Homes,
+    /// One of those. Most lines have the home of the one before.
+    last_home: Option<HomeId>,
     /// The lines that it asked to have fetched.
     pub(super) hinted: Vec<LineNo>,
     /// How many [unused neighbours](Line::is_unused_neighbour) runs have read.
@@ -79,7 +82,7 @@ pub struct Workspace {
 }
 
 /// Cuts `len` bytes at `offset` where they cross lines. Each piece has its place in the line, and in the range.
-fn pieces(offset: u64, len: usize) -> impl Iterator<Item = (LineNo, Range<usize>, Range<usize>)> {
+fn pieces(offset: u64, len: usize) -> impl Iterator<Item = (LineNo, Range<usize>, Range<usize>)> + Clone {
     let mut done = 0;
     std::iter::from_fn(move || {
         let at = offset + done as u64;
@@ -88,6 +91,13 @@ fn pieces(offset: u64, len: usize) -> impl Iterator<Item = (LineNo, Range<usize>
         done += here;
         (here > 0).then(|| (line_at(at), start..start + here, done - here..done))
     })
+}
+
+/// The place of the range in its line, unless it is empty or in several.
+#[inline]
+fn within_line(offset: u64, len: usize) -> Option<Range<usize>> {
+    let start = (offset % LINE_BYTES as u64) as usize;
+    (1..=LINE_BYTES - start).contains(&len).then(|| start..start + len)
 }
 
 /// For procedures.
@@ -131,29 +141,45 @@ impl Workspace {
     #[inline]
     pub fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.check_range(offset, into.len())?;
-        if into.len() > LINE_BYTES {
-            self.store.warm(line_at(offset)..line_at(offset + into.len() as u64 - 1) + 1);
-        }
-        for (number, in_line, in_range) in pieces(offset, into.len()) {
-            let is_usable = |&place: &Place| matches!(self.store[place].state, State::Ready | State::Shared);
-            let Some(place) =
-                self.store.place_of(number).inspect(|&it| prefetch(&self.store[it].bytes)).filter(is_usable)
-            else {
-                self.missing.push(number);
-                continue;
-            };
-            let is_cold = self.store[place].in_run == Touch::None && self.store[place].users.is_empty();
-            self.neighbours_used += u64::from(std::mem::take(&mut self.store[place].is_unused_neighbour));
-            self.touch(place);
-            let line = &self.store[place];
-            copy(&mut into[in_range], &line.bytes[in_line]);
-            if is_cold {
-                line.words()
-                    .filter_map(|word| self.border.pointee(word))
-                    .for_each(|it| self.store.warm_index(line_at(it)));
-            }
+        if let Some(in_line) = within_line(offset, into.len()) {
+            self.read_line(line_at(offset), in_line, into);
+        } else {
+            self.read_lines(offset, into);
         }
         self.check_missing()
+    }
+
+    #[inline(never)]
+    fn read_lines(&mut self, offset: u64, into: &mut [u8]) {
+        self.store.warm(pieces(offset, into.len()).map(|(number, ..)| number));
+        for (number, in_line, in_range) in pieces(offset, into.len()) {
+            self.read_line(number, in_line, &mut into[in_range]);
+        }
+    }
+
+    #[inline(always)]
+    fn read_line(&mut self, number: LineNo, in_line: Range<usize>, into: &mut [u8]) {
+        let is_usable = |&place: &Place| matches!(self.store[place].state, State::Ready | State::Shared);
+        let Some(place) =
+            self.store.place_of(number).inspect(|&it| prefetch(&self.store[it].bytes)).filter(is_usable)
+        else {
+            return self.missing.push(number);
+        };
+        let is_cold = self.store[place].in_run == Touch::None && self.store[place].users.is_empty();
+        self.neighbours_used += u64::from(std::mem::take(&mut self.store[place].is_unused_neighbour));
+        self.touch(place);
+        let line = &self.store[place];
+        copy(into, &line.bytes[in_line]);
+        if is_cold {
+            line.words()
+                .filter_map(|word| self.border.pointee(word))
+                .for_each(|it| self.store.warm_index(line_at(it)));
+        }
+    }
+
+    /// A hint: whether pointers are known to lead from a busy line to this byte.
+    pub fn is_reached(&self, offset: u64) -> bool {
+        self.store.get(line_at(offset)).is_some_and(|line| line.distance != UNREACHED)
     }
 
     /// Has the range fetched, without waiting for it.
@@ -169,19 +195,29 @@ impl Workspace {
     /// Writes. Only a line that is written whole need not be at hand.
     pub fn write(&mut self, offset: u64, from: &[u8]) -> Result<(), Failure> {
         self.check_range(offset, from.len())?;
-        for (number, in_line, in_range) in pieces(offset, from.len()) {
-            let is_whole = in_line.len() == LINE_BYTES;
-            let is_fresh = is_whole && !self.store.has(number) && !self.embargo.covers(number);
-            let line = if is_fresh {
-                Some(self.create(number)?)
-            } else {
-                self.prepare_write(number, is_whole.then(|| &from[in_range.clone()]))
-            };
-            if let Some(line) = line {
-                copy(&mut line.bytes[in_line], &from[in_range]);
+        if let Some(in_line) = within_line(offset, from.len()) {
+            self.write_line(line_at(offset), in_line, from)?;
+        } else {
+            for (number, in_line, in_range) in pieces(offset, from.len()) {
+                self.write_line(number, in_line, &from[in_range])?;
             }
         }
         self.check_missing()
+    }
+
+    #[inline(always)]
+    fn write_line(&mut self, number: LineNo, in_line: Range<usize>, from: &[u8]) -> Result<(), Failure> {
+        let whole = from.first_chunk();
+        let line = match self.store.place_of(number) {
+            Some(place) => self.prepare_write(place, whole),
+            None if whole.is_some() && !self.embargo.covers(number) => Some(self.create(number)?),
+            None => None,
+        };
+        match line {
+            Some(line) => copy(&mut line.bytes[in_line], from),
+            None => self.missing.push(number),
+        }
+        Ok(())
     }
 
     /// Adds, wrapping, to the little-endian `i64` at `offset`.
@@ -191,13 +227,14 @@ impl Workspace {
             return Err(self.fail(Failure::Invalid("an add needs an address that is a multiple of 8")));
         }
         let number = line_at(offset);
-        if !self.store.has(number) {
-            let home = self.connected_home(number)?;
-            self.embargo.impose(number);
-            self.adds.push(Add { home, offset, delta });
-        } else if let Some(line) = self.prepare_write(number, None) {
+        let Some(place) = self.store.place_of(number) else {
+            return self.add_unseen(offset, delta);
+        };
+        if let Some(line) = self.prepare_write(place, None) {
             let word = &mut line.bytes.as_chunks_mut().0[offset as usize % LINE_BYTES / 8];
             *word = i64::from_le_bytes(*word).wrapping_add(delta).to_le_bytes();
+        } else {
+            self.missing.push(number);
         }
         self.check_missing()
     }
@@ -240,6 +277,19 @@ impl Workspace {
         if self.is_connected[home as usize] { Ok(home) } else { Err(self.stop(Stop::Away(home))) }
     }
 
+    /// A block that is freed and allocated again takes back its own adds to the heap's counts.
+    fn add_unseen(&mut self, offset: u64, delta: i64) -> Result<(), Failure> {
+        let recent = self.adds.len().saturating_sub(RECENT_ADDS);
+        if let Some(add) = self.adds[recent..].iter_mut().find(|add| add.offset == offset) {
+            add.delta = add.delta.wrapping_add(delta);
+            return Ok(());
+        }
+        let home = self.connected_home(line_at(offset))?;
+        self.embargo.impose(line_at(offset));
+        self.adds.push(Add { home, offset, delta });
+        Ok(())
+    }
+
     /// The home begins to hold the line when it accepts the batch.
     fn create(&mut self, number: LineNo) -> Result<&mut Line, Failure> {
         let home = self.connected_home(number)?;
@@ -254,24 +304,23 @@ impl Workspace {
         Ok(line)
     }
 
-    /// `whole`: the new bytes, if they replace all of the line.
-    fn prepare_write(&mut self, number: LineNo, whole: Option<&[u8]>) -> Option<&mut Line> {
-        let Some(place) = self.store.place_of(number).filter(|&it| self.store[it].state == State::Ready)
-        else {
-            self.missing.push(number);
+    /// None if the line may not be written. `whole`: the new bytes, if they replace all of it.
+    #[inline(always)]
+    fn prepare_write(&mut self, place: Place, whole: Option<&[u8; LINE_BYTES]>) -> Option<&mut Line> {
+        if self.store[place].state != State::Ready {
             return None;
-        };
+        }
         let is_unread = self.store[place].in_run == Touch::None;
         self.touch(place);
         let line = &mut self.store[place];
         let was_reached = line.distance != UNREACHED;
         // Memory that is zeroed, or overwritten unread, has been allocated anew, and what led to its former content says nothing.
-        if whole.is_some_and(|bytes| is_unread || bytes == [0; LINE_BYTES]) {
+        if whole.is_some_and(|bytes| is_unread || *bytes == [0; LINE_BYTES]) {
             line.distance = UNREACHED;
         }
         if line.in_run != Touch::Written {
             self.writes.push(Undo {
-                line: number,
+                line: line.number,
                 place,
                 home: line.home,
                 before: Some(line.bytes),
@@ -290,7 +339,9 @@ impl Workspace {
             line.in_run = Touch::Read;
             line.credit = CREDIT_FOR_USE;
             self.touched.push(place);
-            self.homes.insert(line.home);
+            if self.last_home.replace(line.home) != Some(line.home) {
+                self.homes.insert(line.home);
+            }
         }
     }
 }
@@ -324,6 +375,7 @@ impl Workspace {
         self.stop = None;
         self.missing.clear();
         self.homes.clear();
+        self.last_home = None;
     }
 
     /// How many accesses the run has made.
@@ -347,6 +399,8 @@ impl Workspace {
 
     /// A run that frees a block and takes it again has only read the heap's books, which it shares with that block's neighbours.
     pub(super) fn drop_idle_writes(&mut self) {
+        let is_idle = |add: &mut Add| add.delta == 0 && self.border.is_of_books(add.offset);
+        self.adds.extract_if(.., is_idle).for_each(|add| self.embargo.lift(line_at(add.offset)));
         self.writes.retain(|undo| {
             let line = &mut self.store[undo.place];
             if !is_of_books(undo.line, self.border) || undo.before != Some(line.bytes) {
@@ -375,7 +429,10 @@ impl Workspace {
     }
 
     pub(super) fn heat_lines_of_run(&mut self) {
-        self.touched.iter().for_each(|&place| self.store[place].is_hot = true);
+        for &place in &self.touched {
+            let line = &mut self.store[place];
+            line.heat = (line.heat + 1).min(MAX_HEAT);
+        }
     }
 
     /// Makes the run a part of the batch that has this log.

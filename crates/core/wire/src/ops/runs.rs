@@ -93,6 +93,12 @@ impl RunsBuilder {
         self.end = start + bytes.len();
     }
 
+    /// For another page.
+    pub fn clear(&mut self) {
+        self.packed.clear();
+        (self.end, self.len) = (0, 0);
+    }
+
     fn number(&mut self, number: usize) {
         if number < usize::from(MORE) {
             self.packed.push(number as u8);

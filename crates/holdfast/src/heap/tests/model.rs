@@ -96,7 +96,7 @@ proptest! {
                     live.insert(start, start + len);
                     if len < PAGE {
                         let data = start..start + len;
-                        prop_assert_eq!(block_on(attempt.memory.read(&[data]))?, vec![0; len as usize]);
+                        prop_assert_eq!(block_on(attempt.memory.read(&[data]))?.into_vec(), vec![0; len as usize]);
                         attempt.memory.write(start, &vec![0xff; len as usize])?;
                     }
                 }

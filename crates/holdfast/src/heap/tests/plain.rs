@@ -8,7 +8,7 @@ use holdfast_wire::space::{Extent, LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::heap::books::PAGE;
-use crate::heap::memory::{Bytes, Memory, len_of, word};
+use crate::heap::memory::{Bytes, Content, Memory, len_of, word};
 use crate::{Error, Result};
 
 type Pages = BTreeMap<u64, Vec<u8>>;
@@ -176,12 +176,12 @@ impl PlainTry {
 }
 
 impl Memory for PlainTry {
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Content> {
         self.touch(ranges)?;
         self.prefetch(ranges).await?;
         self.store.borrow_mut().stale.clear();
         self.lines_read.extend(ranges.iter().flat_map(lines));
-        Ok(gather(&[&self.own, &self.store.borrow().pages], ranges))
+        Ok(gather(&[&self.own, &self.store.borrow().pages], ranges).into())
     }
 
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {

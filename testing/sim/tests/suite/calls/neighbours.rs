@@ -2,7 +2,7 @@
 
 use holdfast_sim::Setup;
 use holdfast_wire::levels::{Level, Levels};
-use holdfast_wire::space::{Border, PAGE_BYTES, SPACE_BASE, pointee};
+use holdfast_wire::space::{Border, Lines, PAGE_BYTES, SPACE_BASE, pointee};
 
 use super::lost_homes::{send_raise, spawn_raise};
 use super::*;
@@ -165,4 +165,24 @@ fn a_call_that_wants_a_line_of_a_crowd_is_sent_to_the_executor_from_level_3_on()
 #[test]
 fn a_section_that_wants_one_gets_it() {
     assert!(matches!(meet_a_line_of_a_crowd(Level::THIRD, false), (Ok(()), 1..)));
+}
+
+/// Whether a section that writes [`Z`] has to recall it, after a call about [`X`] has raised both.
+fn is_recalled_after_a_call(reads: Vec<Lines>) -> bool {
+    let (mut world, executor, other) = stage();
+    start_executor(&mut world, executor);
+    world.perform(other, async move |mut program| {
+        let (shared, input) = (program.shared(), [X, Z].iter().flat_map(|at| at.to_le_bytes()).collect());
+        send_call(&mut program, &shared, RAISE, X, input, reads, || {}).await.unwrap();
+    });
+    world.run_for(20 * MILLI);
+    world.pause(executor);
+    let began = world.now();
+    write(&mut world, other, Z, 7);
+    world.now() - began > 100 * MILLI
+}
+
+#[test]
+fn what_a_call_has_read_in_its_caller_goes_back_without_a_recall() {
+    assert_eq!([vec![Lines::at(Z)], Vec::new()].map(is_recalled_after_a_call), [false, true]);
 }

@@ -126,8 +126,10 @@ impl<T> Waiting<T> {
             (None, None) if expired => unsent.fail(Failure::Unavailable(GroupId::Root)),
             (None, None) => self.keep(unsent, Lack::Stamp),
             // It waits only briefly for a witness that it does not otherwise need. The next try picks another.
+            // So does a batch of which some calls may do without the home.
             (Some(_), _)
-                if !is_needed && (expired || clock.since(unsent.since) > clock.timers().stall / 2) =>
+                if (!is_needed || unsent.commit.batch.iter().any(|part| part.votes_last))
+                    && (expired || clock.since(unsent.since) > clock.timers().stall / 2) =>
             {
                 unsent.fail(Failure::Conflict(None))
             }
