@@ -28,7 +28,7 @@ pub fn is_of_call(read: &Read) -> bool {
 
 #[derive(Default)]
 pub struct BusyLines {
-    /// The calls of this period, by page and line.
+    /// The calls of this period, by page and line. A busy line begins with half its count of the last.
     counts: FxHashMap<(PageNo, u8), u32>,
     period_ends_at: Now,
     /// No mask is zero. Each line has been counted often in this period or the last, or an executor has it, which bounds them.
@@ -126,7 +126,11 @@ impl BusyLines {
             }
             *mask != 0
         });
-        self.counts.clear();
+        // A line near the limit would otherwise cool and become busy by chance, and all that it leads to would go back and forth.
+        self.counts.retain(|&(page, line), count| {
+            *count = (*count / 2).min(CALLS_TO_BECOME_BUSY - 1);
+            *count > 0 && self.busy.get(&page).is_some_and(|mask| mask & 1 << line != 0)
+        });
     }
 }
 
@@ -138,9 +142,10 @@ mod tests {
     const LINE: Lines = Lines { page: 3, mask: 1 << 7 };
 
     #[test]
-    fn a_line_becomes_busy_at_ten_calls_a_second_and_cools_below_five() {
+    fn a_line_becomes_busy_at_ten_calls_a_second_and_cools_below_three() {
         let mut lines = BusyLines::default();
-        let periods = [(9, false), (9, false), (10, true), (5, true), (4, false), (9, false)];
+        let periods =
+            [(9, false), (9, false), (10, true), (0, true), (3, true), (3, true), (2, false), (9, false)];
         for (second, (calls, is_busy)) in (0..).zip(periods) {
             (0..calls).for_each(|_| lines.count(LINE));
             assert_eq!(lines.take_news(), calls == 10);
