@@ -22,6 +22,8 @@ use super::workspace::Workspace;
 const MAX_OPEN: Size = Size { lines: 1 << 18, result_bytes: 8 << 20 };
 /// A batch must have so many calls for each one that its anchor has in flight. It saves them a wait, but small batches cost the homes more.
 const CALLS_PER_FLIGHT: usize = 3;
+/// Likewise while the executor is [behind](super::queue::Queue::is_behind).
+const CALLS_PER_FLIGHT_BEHIND: usize = 12;
 const MAX_BATCHES: usize = 1 << 13;
 /// Packing so many takes about as long as a round trip within a rack.
 const LINES_OF_LARGE_BATCH: usize = 1 << 9;
@@ -175,7 +177,8 @@ impl Batches {
     }
 
     /// The batches that must be sealed now. Those that wait for no other go as one for each anchor, when they are enough.
-    pub fn take_ready(&mut self, store: &mut Store) -> Vec<BatchNo> {
+    pub fn take_ready(&mut self, is_behind: bool, store: &mut Store) -> Vec<BatchNo> {
+        let per_flight = if is_behind { CALLS_PER_FLIGHT_BEHIND } else { CALLS_PER_FLIGHT };
         let mut ready: Vec<BatchNo> = Vec::new();
         let anchor_of = |this: &Batches, batch: BatchNo| this[batch].needs.anchor;
         for &open in &self.open {
@@ -190,7 +193,7 @@ impl Batches {
         let mut groups = Vec::from_iter(ready.chunk_by(|&a, &b| anchor_of(self, a) == anchor_of(self, b)));
         groups.retain(|group| {
             let calls: usize = group.iter().map(|&batch| self[batch].calls.len()).sum();
-            calls >= self.flights[anchor_of(self, group[0]) as usize] * CALLS_PER_FLIGHT
+            calls >= self.flights[anchor_of(self, group[0]) as usize] * per_flight
         });
         let merged = Vec::from_iter(groups.into_iter().filter_map(|group| self.merge(group, store)));
         for &batch in &merged {

@@ -29,7 +29,7 @@ pub enum Purpose {
 
 impl Executor {
     pub(super) fn seal(&mut self) {
-        let ready = self.batches.take_ready(&mut self.workspace.store);
+        let ready = self.batches.take_ready(self.queue.is_behind(), &mut self.workspace.store);
         self.follow_merges();
         for batch in ready {
             let oldest = self.batches[batch].calls.iter().map(|&(ticket, _)| ticket).min();

@@ -10,7 +10,8 @@ use super::batches::Clashes;
 use super::queue::Awaited;
 use super::store::Ticket;
 
-/// Fewer would keep the batches of busy lines open for longer, which costs all their calls time.
+/// Fewer would keep the batches of busy lines open for longer, which costs all their calls time. But each pass wastes a run,
+/// so an executor that is behind makes none that it can avoid.
 const PASSES_TO_INSIST: u32 = 4;
 
 impl Executor {
@@ -24,8 +25,9 @@ impl Executor {
         for line in self.workspace.touched.iter().map(|&place| &self.workspace.store[place]) {
             self.batches.add_clashes(line, &mut clashes);
         }
+        let is_behind = self.queue.is_behind();
         let queued = self.queue.get_mut(ticket).expect("it has just run");
-        let rank = if queued.passes >= PASSES_TO_INSIST { ticket } else { Ticket::MAX };
+        let rank = if queued.passes >= PASSES_TO_INSIST || is_behind { ticket } else { Ticket::MAX };
         if let Some(awaited) = self.batches.obstacle(&clashes, rank) {
             queued.passes += 1;
             self.undo_run(ticket);

@@ -22,6 +22,8 @@ const CROWD: u32 = 8;
 /// After an outage there would be hundreds of crowds, and fetching for all at once would leave no time to run any call.
 /// So a crowd must also have this part of the calls that have been taken up. The lesser ones follow as the backlog goes.
 const CROWDS_PART: u32 = 384;
+/// So many calls that wait only to be taken up take about as long to run as a commit does.
+const CALLS_BEHIND: u64 = 256;
 /// A call that has missed more often than this, each time farther on, is wide.
 const MISSES_OF_WIDE_CALL: u32 = 128;
 /// The lines that others fight over are mostly among a call's first.
@@ -303,6 +305,11 @@ impl Queue {
     /// About how many calls wait only for the executor's thread.
     pub fn runnable(&self) -> usize {
         self.ready.len() + self.arrivals.len()
+    }
+
+    /// Whether the executor's thread is what limits the rate, and not the network. It then pays to save work at the cost of waits.
+    pub fn is_behind(&self) -> bool {
+        self.last_current.saturating_sub(self.last_admitted) > CALLS_BEHIND
     }
 
     /// How many calls about the address are here.
