@@ -288,9 +288,9 @@ impl Status {
         writeln!(f, "  space    {used} of {space} used ({percent:.0}%){allocated}")?;
         let in_space = self.unallocated_bytes.map(|it| format!("{} to allocate", ByteSize(it)));
         let in_nodes = self.room_bytes.map(|it| format!("room in the nodes for {}", ByteSize(it)));
-        if let Some(left) =
-            in_space.into_iter().chain(in_nodes).reduce(|all, part| format!("{all}, and {part}"))
-        {
+        let left = in_space.into_iter().chain(in_nodes).reduce(|all, part| format!("{all}, and {part}"));
+        // Without the root nothing can be allocated, and the screen is needed for the trouble.
+        if let Some(left) = left.filter(|_| self.root.leader.is_some()) {
             writeln!(f, "  left     {left}")?;
         }
         let cold = Vec::from_iter(self.nodes.iter().map(|node| node.cold_bytes).filter(|&bytes| bytes > 0));

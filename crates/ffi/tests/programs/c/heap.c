@@ -136,7 +136,7 @@ static void the_space_fills_and_empties(void) {
       blocks[count++] = block.addr;
     }
   }
-  CHECK(used > whole / 100 * 98 && live_blocks() == count && strstr(hf_last_error(), "--space"));
+  CHECK(used > whole / 100 * 98 && live_blocks() == count && strstr(hf_last_error(), "holdfast grow"));
   OK(release(blocks[3]));
   blocks[3] = fresh(100);
   while (count > 0) OK(release(blocks[--count]));
