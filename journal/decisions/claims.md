@@ -41,6 +41,9 @@ The trial's dispatch loop ran on New York's roads with a queue of 512 shards, be
 | dispatches a second, 256 threads | | 1,382, 1,244 |
 | the feed's commits a second, beside those 256 | | 20.0, 20.0 |
 
+A later check took a user's loop on New York's roads, with 50,000 shipments in a sharded queue, on three nodes and four shared cores, once. The feed kept its 20 commits a second beside 256 workers.
+The claims of a killed and of a stopped worker were back after 3.0 and 3.1 s. Through 34 kills and 38 pauses of workers, and 13 kills and 15 pauses of nodes, no shipment was completed twice for one push, and each was queued once at the end. 33 late completions were refused.
+
 `holdfast bench queue --threads 64` made 5,442, 3,349 and 3,034 a second with a pop and a push in one section. With `--claims`, which takes two sections, it made 2,417, 2,313 and 2,156.
 The freight solver's rate was not measured before and after it took up claims.
 

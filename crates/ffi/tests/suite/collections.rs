@@ -94,6 +94,14 @@ fn c_has_locks_and_barriers() {
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
+fn cpps_claims_locks_and_barriers_agree_with_models() {
+    let cluster = Cluster::start(1, 2);
+    let source = program("cpp/claims.cpp");
+    run(&cluster, &compile(&cluster, "g++ -std=c++20 -O2", &source, "holdfast-plain"), &[]);
+}
+
+#[test]
 fn c_has_an_ordered_map() {
     let cluster = Cluster::start(1, 2);
     run(
