@@ -1,5 +1,7 @@
 """Locks and barriers."""
 
+import contextlib
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -60,3 +62,29 @@ def test_a_barrier_keeps_its_members_in_step_until_one_leaves(space, plan):
     space.run(lambda section: plan(section).barrier.destroy())
     with pytest.raises(TypeError, match="Barrier"):
         space.run(lambda section: section.create(Barrier))
+
+
+def test_a_lock_and_a_barrier_agree_with_a_model(space, plan):
+    rng = random.Random(1)
+    members = [space.run(lambda section: plan(section).barrier.join()) for _ in range(3)]
+    tokens, is_held, open_round, arrived = [], False, 0, set()
+    for _ in range(100):
+        if not tokens or rng.random() < 0.5:
+            token = space.run(lambda section: plan(section).lock.acquire())
+            assert (token is None) == is_held
+            tokens += [token] if token else []
+            is_held = True
+        else:
+            token = rng.choice(tokens[-2:])
+            is_valid = is_held and token is tokens[-1]
+            with contextlib.nullcontext() if is_valid else pytest.raises(holdfast.Lapsed):
+                space.run(lambda section, token=token: plan(section).lock.release(token))
+            is_held = is_held and not is_valid
+        nth, at = rng.randrange(3), open_round
+        if nth not in arrived:
+            space.run(lambda section, nth=nth, at=at: plan(section).barrier.arrive(members[nth], at))
+            arrived.add(nth)
+        has_passed = space.run(lambda section, nth=nth, at=at: plan(section).barrier.wait(members[nth], at, 0))
+        assert has_passed == (len(arrived) == 3)
+        if has_passed:
+            open_round, arrived = open_round + 1, set()
