@@ -17,12 +17,13 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const BREATHER: Duration = Duration::from_millis(10);
 
 /// Runs `body` and commits, until one try is known to have committed. After an error, one may or may not have.
+#[track_caller]
 pub fn commit_once<T>(
     space: &Space,
     lap: &mut Lap,
     body: impl FnMut(&mut Section) -> holdfast::Result<T>,
 ) -> Result<T> {
-    persist(space, Space::begin, lap, body)
+    persist(space, Access::Writing, lap, body)
 }
 
 /// [`commit_once`] for a call. One that has failed has had no effect, so it can be made again.
@@ -44,23 +45,37 @@ impl Lap {
 }
 
 /// [`commit_once`] for a section that is not measured.
+#[track_caller]
 pub fn update<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
     commit_once(space, &mut Lap::untimed(), body)
 }
 
 /// [`update`] for a read-only section.
+#[track_caller]
 pub fn look<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
-    persist(space, Space::begin_read_only, &mut Lap::untimed(), body)
+    persist(space, Access::ReadOnly, &mut Lap::untimed(), body)
 }
 
+#[derive(Clone, Copy)]
+enum Access {
+    Writing,
+    ReadOnly,
+}
+
+/// It tracks its caller, so that `holdfast conflicts` tells the workload's sections apart.
+#[track_caller]
 fn persist<T>(
     space: &Space,
-    begin: fn(&Space) -> holdfast::Result<Section>,
+    access: Access,
     lap: &mut Lap,
     mut body: impl FnMut(&mut Section) -> holdfast::Result<T>,
 ) -> Result<T> {
     let mut section = loop {
-        match begin(space) {
+        let begun = match access {
+            Access::Writing => space.begin(),
+            Access::ReadOnly => space.begin_read_only(),
+        };
+        match begun {
             Ok(section) => break section,
             Err(error) => excuse(error, lap)?,
         }
