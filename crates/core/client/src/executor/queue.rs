@@ -22,8 +22,8 @@ const CROWD: u32 = 8;
 /// After an outage there would be hundreds of crowds, and fetching for all at once would leave no time to run any call.
 /// So a crowd must also have this part of the calls that have been taken up. The lesser ones follow as the backlog goes.
 const CROWDS_PART: u32 = 384;
-/// So many calls that wait only to be taken up take about as long to run as a commit does.
-const CALLS_BEHIND: u64 = 256;
+/// Calls come in bursts, so an executor is behind only if it has had some to run for all of this time.
+const BEHIND_AFTER: Duration = Duration::from_millis(200);
 /// A call that has missed more often than this, each time farther on, is wide.
 const MISSES_OF_WIDE_CALL: u32 = 128;
 /// The lines that others fight over are mostly among a call's first.
@@ -153,6 +153,8 @@ pub struct Queue {
     /// The calls that have not been admitted.
     arrivals: VecDeque<Ticket>,
     last_admitted: Ticket,
+    /// When there last was none to admit.
+    caught_up_at: Now,
     /// No later call is admitted yet: the executor's time may be from [before it began](super::starts).
     pub last_current: Ticket,
     ready: BinaryHeap<Reverse<Ticket>>,
@@ -248,7 +250,10 @@ impl Queue {
             self.arrivals.front().filter(|&&it| it <= self.last_current)?;
             self.arrivals.pop_front()
         };
-        let ticket = std::iter::from_fn(next).find(|it| self.calls.contains_key(it))?;
+        let Some(ticket) = std::iter::from_fn(next).find(|it| self.calls.contains_key(it)) else {
+            self.caught_up_at = self.now;
+            return None;
+        };
         self.last_admitted = ticket;
         let call = &self.calls[&ticket].call;
         let is_crowded = self.is_crowded(call.about);
@@ -309,7 +314,7 @@ impl Queue {
 
     /// Whether the executor's thread is what limits the rate, and not the network. It then pays to save work at the cost of waits.
     pub fn is_behind(&self) -> bool {
-        self.last_current.saturating_sub(self.last_admitted) > CALLS_BEHIND
+        self.now > self.caught_up_at + BEHIND_AFTER
     }
 
     /// How many calls about the address are here.
