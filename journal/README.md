@@ -34,6 +34,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [batches-side-by-side](decisions/batches-side-by-side.md): independent batches of calls in flight together, a cheaper call, and keys
 - [calls-on-linked-data](decisions/calls-on-linked-data.md): why calls on linked queues collapsed between machines: late calls were declined, and calls that join two queues stalled both
 - [executor-misses](decisions/executor-misses.md): why a warm executor still missed its lines; summoning calls in place of giving lines back; the calls of the library's queue
+- [executor-thread](decisions/executor-thread.md): the executor's thread limits busy queues; its roofline, cheaper runs, and what barely busy lines cost it
 - [executor](decisions/executor.md): running everybody's calls on one copy of the busy lines, and who yields a line
 - [unwatched-calls](decisions/unwatched-calls.md): a call leaves its thread only if it is watched or explicitly shared
 - [sharing-lines](decisions/sharing-lines.md): why plain sections and an executor starved each other of read-mostly lines
@@ -123,6 +124,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [congestion](decisions/congestion.md): how overload fed itself, and the window that ends it
 - [overload](decisions/overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [linked-data-in-turn](runs/linked-data-in-turn.md): busy queues and cold trees on DISTANT, in turn with release 0.3.0
+- [rack-linked](runs/rack-linked.md): busy queues and trees on 16 machines, beside `rewrite`
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat

@@ -15,3 +15,5 @@ tests: [`a_cold_executor_keeps_the_bound_over_hops_of_ten_milliseconds`](../../t
 
 **What was tried.** [Fewer misses](../decisions/executor-misses.md) took the worst from 2.6 s to 2.1. [Holding fewer calls behind another's miss](../decisions/calls-on-linked-data.md#what-did-not-help) gained nothing. Nor did [two more changes](../trials/cold-executor.patch).
 Asking for a successor after 0.3 s of silence brought its first call 40 ms sooner, and left the slowest at 1.9 to 2.1 s. Summoning every call that wants a line which a waiting call has gathered gave 1.9 to 2.5 s. A standby that has the busiest lines may still help.
+
+With [fewer summons and a cheaper call](../decisions/executor-thread.md), the test's own seed takes 2.4 s.

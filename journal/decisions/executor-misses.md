@@ -67,5 +67,7 @@ So the library's queue matches Redis there, which flushes only its primary, and 
 In other short runs `queues --one --calls` made either about 5,000 or about 10,000 once it was warm, with and without these changes. We did not find what decides that. Its cold start stalled for 3.2 s in one run with them, and for 4.7 and 6.6 s in two without.
 
 ## What limits one executor
+[Later measurements](executor-thread.md) found that it is the thread after all.
+
 With 625 threads on one queue the limit is a call's latency, and not the executor's thread: by our count about 14 hops and two flushes, and the wait for the batch before. In `queues --one` the thread spends a quarter of its time on the procedure's own reads, which miss the processor's cache.
 Several executors with no key were not built. In `queues` one call in five joins two queues, so nearly all busy ones are chained, and [executors would take turns at the busiest head](executor.md#fleet).
