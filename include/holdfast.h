@@ -108,7 +108,9 @@ hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
 hf_status hf_set_name(hf_section *section, const char *name);
 /* Gives that place to this thread's next hf_begin, hf_run or hf_call, and returns `space`. `file`
  * must last as long as that section. The first two are macros that pass their own place. */
-hf_space *hf_at(hf_space *space, const char *file, unsigned line);
+__attribute__((weak)) hf_space *hf_at(hf_space *space, const char *file, unsigned line);
+/* An earlier release's library lacks it. */
+#define HF_AT(space, file, line) (hf_at ? hf_at(space, file, line) : (space))
 
 /* Zeroed memory, 16-byte aligned; from one page up, page aligned, and striped over the homes in
  * runs of at most 64 KiB. Any size up to the free space, at no cost per byte. `near` is a
@@ -211,8 +213,8 @@ hf_status hf_outcome(hf_space *space, hf_section_id id);
  * again at each try. Whoever means that uses hf_begin. */
 hf_status hf_run(hf_space *space, unsigned flags,
                  hf_status (*body)(hf_section *section, void *arg), void *arg);
-#define hf_begin(space, ...) hf_begin(hf_at(space, __FILE__, __LINE__), __VA_ARGS__)
-#define hf_run(space, ...) hf_run(hf_at(space, __FILE__, __LINE__), __VA_ARGS__)
+#define hf_begin(space, ...) hf_begin(HF_AT(space, __FILE__, __LINE__), __VA_ARGS__)
+#define hf_run(space, ...) hf_run(HF_AT(space, __FILE__, __LINE__), __VA_ARGS__)
 /* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
  * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
