@@ -14,6 +14,6 @@ tests: [`a_thousand_threads_share_one_line_within_the_bound`](../../testing/sim/
 **Cause.** Each section needs the line from its read until its commit is flushed, so they go one at a time.
 
 **Why it is open.** No design can keep the bound here: sections that each depend on the last cannot overlap, and each takes a round trip and a flush. In the test each works for 2 ms between its read and its write, so the thousand need 2 s even if round trips and flushes took no time. One could only refuse them. Calls and adds avoid the line.
-A longer line [no longer slows its own front](../decisions/held-requests.md), and the program logs its address.
+A longer line [no longer slows its own front](../decisions/held-requests.md), and the program logs its address. [A turn holds only its section's own round trips](../decisions/one-window.md#how-near-the-bound).
 
 **Test.** `open::a_thousand_threads_share_one_line_within_the_bound`. It is expected to fail.

@@ -14,9 +14,9 @@ tests: [`saturated_machines_that_stall_keep_the_bound`](../../testing/sim/tests/
 **Cause.** There were two. A stall and the long round after it made a silence of just over 500 ms, so the machine's homes had an election, and another as they were handed straight back. Sections took up to 4.8 s.
 A saturated node now always gets 750 ms, and that run has no election.
 
-The other is probably the programs' windows. A stall at any one home passes for a queue of 400 ms, which closes each window to four tries, and the other sections wait behind those. With twice the failover time, which halves
-the windows' reaction, the slowest section took 1.96 s. That changes other waits too, so it is no proof.
+The other is not known. We had suspected the programs' windows, since a stall at any one home passes for a queue of 400 ms. **That guess was wrong.** With a window that heeds only a queue that has stood for a while,
+and with one that never falls below 100 tries, three seeds ran exactly as they do without. So no section of this test waits for its window. With twice the failover time the slowest section took 1.96 s, which points to some other timer.
 
-**Why it is open.** A window that heeds only a queue that has stood for a while was not tried.
+**Why it is open.** Its slow sections have not been traced.
 
-**Test.** `saturated::saturated_machines_that_stall_keep_the_bound` may fail. Under three seeds its slowest section took 1.99, 2.8 and 3.3 s, so a pass is luck.
+**Test.** `saturated::saturated_machines_that_stall_keep_the_bound` may fail. Under four seeds its slowest section took 2.2, 2.7, 3.8 and 3.8 s.
