@@ -3,7 +3,7 @@
 [Holding the tail of each wait](held-requests.md) had cured the collapse of wide sections on skewed keys. It had been measured on little else, and it left two limits on tries and two kinds of place in line.
 
 ## What still fell under overload
-`bench/linked/accounts` and the simulator's `contention keys` were written to find out. In the simulator, eleven loads kept their rate with 5,000 threads: 1 to 12 keys, Zipf 0 to 1.2, with and without prefetches, in 2 to 16 processes.
+`bench/linked/accounts` and the simulator's `contention keys` were written to find out. In the simulator, eleven such loads kept their rate with 5,000 threads: 1 to 12 keys, Zipf 0 to 1.2, with and without prefetches, in 2 to 16 processes.
 On real processes, one did not: popular keys side by side. Each round of a lane looked up every read that it had sent for every long line, and that was a third of the lane's time. Now an answer stirs its own lines, and only a sweep visits all.
 
 Four clusters of three nodes, in memory, each on eight of 32 quiet cores. Old and new took turns, three times, and every run verified. The overloaded runs are flat out, since an open loop above its capacity soon uses all threads.
@@ -21,6 +21,23 @@ They were measured for 4 s after 5. Sections a second, with all of this page's c
 | | after | 11,405; 11,464; 11,680 | 10,985; 10,864; 11,098 | 96; 95; 95 |
 
 What the single counter loses was not traced. In the simulator it loses nothing.
+
+## Long walks
+On RACK, a warm `trees` made 6,300 sections a second beside `rewrite`'s 76,800. In its slow log, one upper node served nobody for 5 s, which is when a home answers out of turn.
+`contention tree --machines 6 --processes 8 --keys 65536 --latency-us 5000` is a small, crowded version, and it loses its rate under overload too. We found two faults:
+
+- **Any lock passed for one in doubt.** A read that may be behind such a lock is not queued, so that it times out. But readers keep the upper nodes locked all the time, so retries kept their places while they waited. Now their locks count only while some try at that home is overdue. In the runs below, that held for writers' locks too. That this caused the 5 s is inferred from the code.
+- **Plans of 150 pages filled the scheduler,** so each lane had only four sections competing. Now a long walk names what it writes, and the reads that have held it up.
+
+| simulated, one run each of 6 to 12 s: a second; slowest in s | 600 threads | 2,000 threads |
+|---|---|---|
+| before | 908; 2.8 | 596; 7.3, in 12 s |
+| the first cure | 1,065; 3.3 | 655; 7.9 in 12 s, and 435; 6.3 in 9 s |
+| and long walks are never scheduled | | 680; 4.6 |
+| or 64 of each lane compete, whatever their size | | 701; 4.0 |
+| **both cures** | 985; 1.9 | 796; 4.8, in 7.5 s |
+
+The runs are short and of unequal lengths, so they show only a direction. RACK has not been run again.
 
 ## One window
 [The limit](contention.md#the-limit-on-tries-in-flight) fell while over 12% of tries were retries. It dates from when a loser held its lines while it waited. Since then a queued try gives way, and the scheduler starts the losers.

@@ -230,6 +230,11 @@ impl History {
         self.awaited.iter().chain(&self.lost).any(|it| it.page != first.page || it.mask & first.mask == 0)
     }
 
+    /// A long walk names only the lines that have held it up. With hundreds of quiet ones in each plan, few would fit the scheduler.
+    pub fn is_worth_planning(&self, lines: Lines) -> bool {
+        !self.walks_far || self.contended_lines(lines.page) & lines.mask != 0
+    }
+
     /// The next try is scheduled. It asks for all that the last whole try read, with the claims.
     pub fn claim_all_at_once(&mut self, reads: &ReadSet, ran_through: bool) {
         self.claims = true;

@@ -8,7 +8,6 @@ use holdfast_wire::space::{Extent, Lines, PageNo};
 use holdfast_wire::time::Now;
 
 use super::{State, Try};
-use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 use crate::port::{Done, Failure, News, Note, Port, Task};
 
@@ -41,8 +40,8 @@ impl Schedule {
         self.stage == Stage::Waiting
     }
 
-    fn learn(&mut self, reads: &ReadSet, writes: &WriteBuffer) {
-        let read = reads.read().map(|Lines { page, mask }| (page, LineUses { guarded: mask, changed: 0 }));
+    fn learn(&mut self, reads: &[Lines], writes: &WriteBuffer) {
+        let read = reads.iter().map(|&Lines { page, mask }| (page, LineUses { guarded: mask, changed: 0 }));
         let written = writes.pages().map(|(number, page)| {
             (number, LineUses { guarded: page.put_lines(), changed: page.put_lines() | page.added_lines() })
         });
@@ -78,7 +77,9 @@ impl<P: Port> Try<P> {
                 if self.this.ran_through {
                     schedule.pages.clear();
                 }
-                schedule.learn(&self.this.reads, &self.this.writes);
+                let reads = self.this.reads.read().filter(|&lines| self.history.is_worth_planning(lines));
+                let reads = Vec::from_iter(reads.take(MAX_PLANNED_PAGES + 1));
+                self.history.schedule.learn(&reads, &self.this.writes);
                 self.history.claim_all_at_once(&self.this.reads, self.this.ran_through);
             }
         }

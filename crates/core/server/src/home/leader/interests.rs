@@ -32,6 +32,8 @@ pub(super) struct Interests {
     pub busy: BusyLines,
     /// Not advisory: the answers to early reads are true only while these keep writers out.
     pub pins: Pins,
+    /// At the last tick some prepared try was overdue, so a lock may be in doubt.
+    pub is_settling: bool,
 }
 
 impl Interests {
@@ -45,6 +47,7 @@ impl Interests {
             executors: Executors::new(term),
             busy: BusyLines::new(cx.shared.config.layout.border()),
             pins: Pins::default(),
+            is_settling: false,
         }
     }
 

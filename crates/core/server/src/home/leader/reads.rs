@@ -63,12 +63,13 @@ impl Parked {
         if self.dismissed || *claim == Claim::Never {
             return;
         }
-        let Interests { claims, executors, .. } = &mut *source.interests;
+        let Interests { claims, executors, is_settling, .. } = &mut *source.interests;
         let now = cx.clock.now;
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
         // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
-        let may_be_in_doubt =
-            |lines: &Lines| stands_still(lines.page, claims, cx) && meets_lock(read, source.locks);
+        let may_be_in_doubt = |lines: &Lines| {
+            stands_still(lines.page, claims, cx) && meets_lock(read, source.locks, *is_settling)
+        };
         crate::planted::note_search();
         let behind = all_lines()
             .find(|&lines| claims.is_behind_older(lines, *age, *claim) || executors.is_kept(lines));
@@ -93,7 +94,7 @@ impl Parked {
         let HomeRequest::Read(_, read) = &self.request else { return false };
         (self.told == Told::InLine || read.when.claims())
             && read.extents.iter().all(|extent| stands_still(extent.page, &source.interests.claims, cx))
-            && meets_lock(read, source.locks)
+            && meets_lock(read, source.locks, source.interests.is_settling)
     }
 
     fn is_due(&self, claims: &Claims, now: Now) -> bool {
@@ -113,8 +114,10 @@ fn stands_still(page: PageNo, claims: &Claims, cx: &Host) -> bool {
     claims.moved_at(page).is_none_or(|at| cx.clock.now >= at + cx.timers.stall)
 }
 
-fn meets_lock(read: &Read, locks: &Locks) -> bool {
-    read.extents.iter().any(|&extent| locks.blocks(extent.into(), Mode::Write))
+/// Readers keep the upper nodes of a tree locked all the time. So their locks count only while some try is overdue.
+fn meets_lock(read: &Read, locks: &Locks, is_settling: bool) -> bool {
+    let mode = if is_settling { Mode::Write } else { Mode::Read };
+    read.extents.iter().any(|&extent| locks.blocks(extent.into(), mode))
 }
 
 #[derive(Default)]

@@ -297,6 +297,16 @@ fn only_a_read_that_waits_behind_a_section_is_called_queued() {
     assert_eq!([bench.ask(request()), bench.ask(request())], [None, None]);
 }
 
+/// Other readers nearly always have locks on the upper nodes of a tree.
+#[test]
+fn a_lock_that_is_not_in_doubt_keeps_no_read_from_giving_way() {
+    let mut bench = Bench::serving();
+    let read_lock = Access::Lines { lines: word(P).into(), mode: Mode::Read, validate: true };
+    bench.leader.tries.locks_mut().lock(read_lock, CUT);
+    bench.claim_for_an_older_section();
+    assert_eq!(bench.ask(read(latest(Claim::Shared), &[P])), Some(HomeReply::Queued(1)));
+}
+
 #[test]
 fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
     let mut bench = Bench::serving();
