@@ -3,7 +3,7 @@ status: open
 kind: slow
 summary: With cells whose nodes can afford a packet only every 3 to 5 ms, calls and sections that share a few lines can take 2 to 4.5 s. It takes a single fault, or none if several keys or builds share those lines.
 workaround: Spread the work over more lines, or do without cells.
-tests: [`calls_beside_sections_keep_the_bound_through_slow_cells`](../../testing/sim/tests/suite/seeds.rs), [`so_do_two_loads_whose_executors_share_their_lines`](../../testing/sim/tests/suite/seeds.rs)
+tests: [`so_do_two_loads_whose_executors_share_their_lines`](../../testing/sim/tests/suite/seeds.rs)
 ---
 # calls-through-slow-cells: calls beside sections miss the 2 s where packets are rationed (open)
 
@@ -31,7 +31,7 @@ So it is a sum of bounded waits, like [plain-beside-callers](plain-beside-caller
 
 **Why it is open.** No single wait is at fault, and each is counted in round trips, which the rationing makes long.
 
-**Test.** `seeds::calls_beside_sections_keep_the_bound_through_slow_cells` demands the bound of eight variants of each of the four seeds. It is expected to fail.
+**Test.** `seeds::calls_beside_sections_keep_the_bound_through_slow_cells` demands the bound of eight variants of each of the four seeds. It is expected to fail, and is marked as [plain-beside-callers](plain-beside-callers.md), since its load mixes calls and sections.
 
 ## What was tried
 Two more loads have the same cause. Seed 887032068 of `--calls --regime calm` has four executors, of two builds and two keys, on the same lines. Seed 887505026 of `--cells --calls` has two on four registers, at round trips of 40 to 100 ms.

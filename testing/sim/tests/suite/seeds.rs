@@ -80,7 +80,7 @@ fn calls_beside_sections_keep_the_bound_through_slow_cells() {
         [4573, 4774, 5898, 6002].into_iter().filter_map(move |seed| run(seed, options).failure)
     }));
     assert!(failures.iter().all(|it| it.contains("SlowSection")), "{failures:#?}");
-    known_issue("calls-through-slow-cells", "SlowSection", || assert!(failures.is_empty(), "{failures:#?}"));
+    known_issue("plain-beside-callers", "SlowSection", || assert!(failures.is_empty(), "{failures:#?}"));
 }
 
 /// The first load has no fault. The second has not worked off its calls 30 s after its storm.
