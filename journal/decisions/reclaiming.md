@@ -19,6 +19,9 @@ Zero entries are not enough: a large block has none, and only a mark says that i
 The notes of a moved slot stay with its former home until the new one has settled them. At first they were handed over once, and 2 of 192 churned clusters kept a page; none of 384 has since.
 A restore writes data before books, so nothing is reclaimed during one.
 
+A note has the time of its free, and a page that was written later stays. At first that time was read off the page of entries. But the leader zeroes that page too, and followers keep notes that it has dropped.
+So [a write by hand within a second of the free was lost](../runs/checks-0.4-memory.md), at once or at any later failover. Dropping a note at each write to its page would cost every write a look-up.
+
 A start could find dead pages by itself, since it reads them all. But it cannot tell a freed block from data that a program has placed by hand. So checkpoints carry the notes, and
 [what an earlier release has left](../bugs/old-leftovers-stay.md) stays.
 
@@ -27,3 +30,4 @@ Each write to the books compares up to 512 bytes with zero, and nearly always st
 
 ## How it is checked
 `reclaim.rs`, in the simulator's suite, churns real books through kills, power losses, moves and evictions. Every live block is read after each step, and in the end no page may be left.
+[The model](../../testing/model/src/reclaim.rs) came afterwards. It races one page with allocations, a load and writes by hand, and fails without any one of its five rules.

@@ -20,6 +20,7 @@
 //! | [`timelines`] | no try mixes two pasts when every node goes back to a snapshot | |
 //! | [`backups`] | a point of a folder has exactly the commits up to its stamp | `commit`, `stamps` |
 //! | [`growth`] | no program meets an address of a grown space that it does not know | `fences` |
+//! | [`reclaim`] | a leader zeroes no page that holds anything live | `commit` |
 //! | [`levels`] | an older release never meets a newer level, on a link or in its directory | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
@@ -42,6 +43,7 @@ pub mod moves;
 pub mod orders;
 pub mod pins;
 pub mod reads;
+pub mod reclaim;
 pub mod recovery;
 pub mod replays;
 pub mod reservations;

@@ -108,6 +108,13 @@ fn toggle_run(world: &mut World, peer: Peer, number: u64, may: bool) {
     assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
 }
 
+/// Writes their whole page.
+fn write_entries_of_one_block(world: &mut World, peer: Peer, entry: u64) {
+    let body =
+        async move |it: &mut Try<Program>| it.write(entry, &[&[1; 8][..], &[0; PAGE_BYTES - 8]].concat());
+    assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+}
+
 /// Every replica comes to agree that the homes hold so many.
 #[track_caller]
 fn await_pages(world: &mut World, pages: u64) {
@@ -138,6 +145,38 @@ fn a_page_goes_with_its_last_block_and_so_do_the_books_but_data_placed_by_hand_s
         await_pages(&mut world, 1);
         assert_eq!(read(&mut world, a, [BY_HAND, second]), Ok([5, 0]));
     }
+}
+
+/// The page of entries goes first, and followers keep a note that the leader has dropped.
+#[test]
+fn what_is_written_by_hand_after_a_free_stays_through_failovers_and_moves() {
+    for pause in [0, 300, 600] {
+        let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+        let block = blocks_of(2)[0];
+        (0..2).for_each(|_| toggle(&mut world, a, block, true));
+        world.run_for(pause * MILLI);
+        write(&mut world, a, block, 5);
+        for step in 0..5 {
+            world.run_for(3 * SECOND);
+            assert_eq!(read(&mut world, a, [block]), Ok([5]), "after {pause} ms and {step} steps");
+            match step {
+                1 => move_slot(&mut world, a, 2, 1),
+                _ => fail_over(&mut world, 0),
+            }
+            await_whole(&mut world);
+        }
+    }
+}
+
+/// As a restore does with a section whose answer it has lost.
+#[test]
+fn a_page_of_entries_that_is_written_twice_frees_nothing() {
+    let (mut world, a, _) = stage();
+    let entry = Heap::of(&world).entry(blocks_of(2)[0]);
+    write(&mut world, a, BY_HAND, 5);
+    (0..2).for_each(|_| write_entries_of_one_block(&mut world, a, entry));
+    world.run_for(3 * SECOND);
+    assert_eq!(read(&mut world, a, [BY_HAND]), Ok([5]));
 }
 
 #[test]
@@ -196,9 +235,7 @@ fn a_page_that_an_earlier_release_has_emptied_goes_too() {
     let [live, _, freed, _] = blocks_of(2);
     let entry = Heap::of(&world).entry(live);
     [live, freed].into_iter().for_each(|block| write(&mut world, a, block, block));
-    let body =
-        async move |it: &mut Try<Program>| it.write(entry, &[&[1; 8][..], &[0; PAGE_BYTES - 8]].concat());
-    assert_eq!(world.perform(a, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+    write_entries_of_one_block(&mut world, a, entry);
     holdfast_known::known_issue("old-leftovers-stay", "9, not 6", || await_pages(&mut world, 2));
 }
 

@@ -154,8 +154,9 @@ pub enum HomeRequest {
 /// What homes tell each other about freed pages, once a slot has moved. Any of these may be lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reclaim {
-    /// To the new home of these pages: they may hold nothing live. The former home repeats it until they are `Settled`.
-    Freed(HomeId, Vec<PageNo>),
+    /// To the new home of these pages: they may have held nothing live after the frees of these times. The former home repeats it
+    /// until they are `Settled`.
+    Freed(HomeId, Vec<(PageNo, Time)>),
     /// These have been reclaimed, or are in use.
     Settled(Vec<PageNo>),
     /// To the home that has the marks above these pages. Answered by `Answer`.

@@ -3,10 +3,10 @@
 //! The store [notes](holdfast_pages::PageStore::freed) the pages that frees may have emptied. The leader goes through them in
 //! passes, and zeroes the dead ones in a try of its own. So locks, caches, old versions and followers need no rule for it.
 //!
-//! A page of the books is dead while it is all zero. A page of data is dead at a time `t` if its entries are zero and no mark covers
-//! its run. It is zeroed only if neither it nor its entries have changed since `t`, and nobody has them locked. Whoever allocates
-//! there later writes the entries or zeroes the page, and so comes after. After a slot has moved, the marks may be at another home,
-//! which is then asked.
+//! A page of the books is dead while it is all zero. A page of data is dead at a time `t` if it was not written after the free that
+//! its note names, its entries are zero and no mark covers its run. It is zeroed only if neither it nor its entries have changed
+//! since `t`, and nobody has them locked. Whoever allocates there later writes the entries or zeroes the page, and so comes after.
+//! After a slot has moved, the marks may be at another home, which is then asked. The model is `testing/model/src/reclaim.rs`.
 //!
 //! A page is left alone for one pass, so that those which the heap keeps filling and emptying cost no conflicts.
 
@@ -115,7 +115,7 @@ impl Leader {
         if it.waits > 0 {
             return;
         }
-        it.next_page = pages.get(PAGES_PER_TICK - 1).map(|last| last + 1);
+        it.next_page = pages.get(PAGES_PER_TICK - 1).map(|(last, _)| last + 1);
         if it.next_page.is_none() {
             it.next_pass_at = cx.clock.now + CHORE_INTERVAL / 2;
             it.covered_count = it.urgent_at.take().unwrap_or(it.covered_count);
@@ -128,21 +128,27 @@ impl Leader {
     }
 
     /// Returns whether some had to wait for the disk.
-    fn reclaim_among(&mut self, pages: &[PageNo], time: Time, state: &mut State, cx: &mut Host) -> bool {
+    fn reclaim_among(
+        &mut self,
+        pages: &[(PageNo, Time)],
+        time: Time,
+        state: &mut State,
+        cx: &mut Host,
+    ) -> bool {
         let shelves = Shelves::of(&cx.shared.config.layout);
         let (mut dead, mut is_pending) = (Vec::new(), false);
-        let (mut asked, mut handed) =
-            <(BTreeMap<HomeId, Vec<PageNo>>, BTreeMap<HomeId, Vec<PageNo>>)>::default();
-        for &page in pages {
+        let mut asked = BTreeMap::<HomeId, Vec<_>>::new();
+        let mut handed = BTreeMap::<HomeId, Vec<_>>::new();
+        for &note @ (page, _) in pages {
             if !self.serves(page, state) {
                 let home = cx.view.home_of(page);
                 if home != self.home {
-                    handed.entry(home).or_default().push(page);
+                    handed.entry(home).or_default().push(note);
                 }
                 continue;
             }
             let marks_page = shelves.marks_above(page).next().expect("a tree has a level") / PAGE;
-            let verdict = match self.judge(shelves, page, time, state) {
+            let verdict = match self.judge(shelves, note, time, state) {
                 Ok(Verdict::Dead) if shelves.border.is_of_books(page * PAGE) => Ok(Verdict::Dead),
                 Ok(Verdict::Dead) if cx.view.home_of(marks_page) != self.home => {
                     asked.entry(cx.view.home_of(marks_page)).or_default().push(page);
@@ -175,7 +181,14 @@ impl Leader {
     }
 
     /// By the page and its entries, which must be as they were at `time`.
-    fn judge(&self, shelves: Shelves, page: PageNo, time: Time, state: &State) -> Result<Verdict, Pending> {
+    fn judge(
+        &self,
+        shelves: Shelves,
+        note: (PageNo, Time),
+        time: Time,
+        state: &State,
+    ) -> Result<Verdict, Pending> {
+        let (page, freed_at) = note;
         let (data, locks) = (state.pages.page(page), self.tries.locks());
         if !data.is_held() {
             return Ok(Verdict::Live);
@@ -193,13 +206,13 @@ impl Leader {
         }
         let entries = shelves.entries(&(page * PAGE..(page + 1) * PAGE));
         let entries = extent_of(entries.start, entries.end - entries.start);
-        let freed_at = state.pages.page(entries.page).changed_at(entries.lines(), Time::ZERO);
         // What was written after the last free is no leftover of a block.
-        if !is_zero(&state.pages, entries)? || data.written_at() > freed_at {
+        if data.written_at() > freed_at || !is_zero(&state.pages, entries)? {
             return Ok(Verdict::Live);
         }
         let is_busy = locks.earliest_write(entries.into()).is_some();
-        Ok(if is_busy || freed_at > time { Verdict::NotYet } else { Verdict::Dead })
+        let changed_at = state.pages.page(entries.page).changed_at(entries.lines(), Time::ZERO);
+        Ok(if is_busy || changed_at > time { Verdict::NotYet } else { Verdict::Dead })
     }
 
     /// By the marks, as of `time` or later. A deposed leader's word holds as far as it may promise.
@@ -229,12 +242,12 @@ impl Leader {
         match message {
             // Only this leader has these notes, so the former home must keep its own until they have served.
             Reclaim::Freed(former, mut pages) => {
-                pages.retain(|&page| Extent::whole(page).is_valid() && self.serves(page, state));
+                pages.retain(|&(page, _)| Extent::whole(page).is_valid() && self.serves(page, state));
                 let is_settled =
-                    |&page: &PageNo| matches!(self.judge(shelves, page, Time::MAX, state), Ok(Verdict::Live));
+                    |&note: &_| matches!(self.judge(shelves, note, Time::MAX, state), Ok(Verdict::Live));
                 let (settled, open): (Vec<_>, Vec<_>) = pages.into_iter().partition(is_settled);
-                open.into_iter().for_each(|page| state.pages.note_freed(page));
-                tell(former, Reclaim::Settled(settled), cx);
+                open.into_iter().for_each(|(page, time)| state.pages.note_freed(page, time));
+                tell(former, Reclaim::Settled(settled.into_iter().map(|(page, _)| page).collect()), cx);
             }
             Reclaim::Settled(mut pages) => {
                 pages.retain(|&page| !self.serves(page, state));
@@ -256,7 +269,9 @@ impl Leader {
                 let is_dead = |page: &PageNo| {
                     is_data(page)
                         && self.serves(*page, state)
-                        && matches!(self.judge(shelves, *page, time, state), Ok(Verdict::Dead))
+                        && state.pages.freed_at(*page).is_some_and(|freed_at| {
+                            matches!(self.judge(shelves, (*page, freed_at), time, state), Ok(Verdict::Dead))
+                        })
                 };
                 bare.retain(is_dead);
                 for page in Vec::from_iter(covered.into_iter().filter(is_dead)) {
