@@ -39,7 +39,18 @@ So any order of the operator's also ends the chain. That is more than is needed:
 The command looks for an order after each pass too, since a pass may have [waited for one](../runs/checks-0.4-backups.md).
 
 ## Figures
-**The aim, eight times the speed of `3d4daf35` on 16 machines, has not been measured.** `bench/backup/run --folder --new-homes 12` times this kind.
+**The aim, eight times the speed of `3d4daf35` on 16 machines, was missed:** [a backup was 7.6 times as fast, and a restore 2.6](../runs/large-data-on-16.md). `bench/backup/run --folder --new-homes 12` times this kind on one machine.
+
+That run showed workers whose window stayed just under 2 MiB for good. It held one section of 1 MiB, and so never carried enough to grow. A section is now an eighth of the window at most.
+These are restores of 192 MiB into three nodes on four cores, with the files in memory, in turn, and without link-time optimisation. The 16 machines were not run again.
+
+| a section's share of the window | 8 to 12 ms a hop, seconds | no delay |
+|---|---|---|
+| all, as it was | 13.6; 13.6; 13.5 | 3.1; 3.3 |
+| a quarter | 10.8; 10.4; 9.8 | 2.7; 3.4 |
+| **an eighth** | 8.0; 7.5; 8.3 | 2.5; 2.8 |
+
+On one machine the nodes take three quarters of a restore's CPU, most of all for the kernel's clearing of new pages. So more workers cannot help there.
 
 These are single runs of one unoptimised build, with three nodes and six homes on four cores of a very busy machine, and all files in memory. They show where the work is done, and not how it scales.
 The backups of 512 MiB ran beside `rewrite` at 2,067 sections/s, whose slowest took 441 ms. Both restores were verified.
@@ -54,7 +65,7 @@ So the one process that was the limit now does a twentieth of the work, or a ten
 2 TB in 15 minutes is 35 MB/s for each of 64 machines. The folder must take 2.2 GB/s for that, and yield twice as much to a restore, which reads it once to check it.
 
 ## Not done
-- Nothing was run on more than one machine, or on a network file system.
+- A restore does not give a stripe to the machine that holds its parts, since it cannot tell which that is.
 - No command deletes old points, or merges a chain's parts. A restore's worker holds 256 KiB for each part of its stripe.
 - A job whose worker dies starts its stripe again, and a restore that is cut short starts from the beginning.
 - The seeded storms of the simulator still drive only the single file's copier. Stripes have a staged test with seeds of its own.

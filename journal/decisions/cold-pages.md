@@ -44,9 +44,33 @@ The short log makes the warm runs write more checkpoints than by default, which 
 
 The disk measured between 15,800 and 21,600 reads a second, since the threads that read were short of cores too. So one of two loads at the limit of 1.0 was refused. A limit of 0.8 is refused by the capacity.
 
+## Cheaper folds, and 12 GiB
+A profile of 1.2 GiB on four cores showed 308 µs of the nodes' CPU for a section, against 97 when warm. It went to the reads (72), to followers' patches and folds (67), and to the node's own thread (137, against 62).
+
+| change | why | gain |
+|---|---|---|
+| A stream lays patches over the image, and leaves the page cold. Patches are merged only when they are large. Reads are not copied. | The option that was declined above. It needs no second way for adds and timed patches, whose pages are still warmed first. | 308 to 234 µs, together, and at a limit of 1.75 for 1.65. |
+| A follower folds at a third of dirt, not a fifth. Leaders get the cache that followers do not use. | Folds wrote seven bytes for each. | 34 to 25 KB written for a section, at the same rate, with twice the data. |
+| A leader is warmed only once. | It read pages in after each fold, only to evict them before the next. | Not measured by itself. |
+| An eighth of the memory stays unused. | Nodes were [over their limit](../runs/large-data-on-16.md). | A guess that was half wrong: see below. |
+
+These are single runs of `bench/tiers --threads 625 --no-kill`, with three nodes on a quiet machine of 32 cores and one virtual disk. At 12 GiB they had `--log-limit 6GiB`, and lasted 45 and 20 s. At 1.2 GiB they had `--memory-budget 32MiB`, and lasted 12 s. All verified.
+
+| data | limits, per byte | resident, per byte | sections/s | p99, ms | read; written, KB a section | load, s |
+|---|---|---|---|---|---|---|
+| 12 GiB | default | 3.50 | 18,400 | 193 | 0; 25 | 114 |
+| | 1.7 | 1.40, and 1.47 at the peak | 11,900, or 64% | 151 | 39; 39 | 170 |
+| 1.2 GiB | default | 3.71 | 42,900 | 38 | 0; 20 | 5 |
+| | 1.6 | 1.94 | 19,000, or 44% | 68 | 32; 24 | 10 |
+
+**The aim of 1.6 bytes at 80% is still missed.** At 12 GiB there is room up to 1.6, which would keep the leaders nearly warm, but that was not run. There the disk, at about 450 MB/s, held the warm run back too.
+At 1.2 GiB the leaders missed about twice in a section, and each read costs some 45 µs in this virtual machine.
+
+What no count sees is about 200 MiB a node, and no fraction: at 12 GiB the nodes stayed 14% under their limit, and at 1.2 GiB they were **21% over it**. It should be found, or set aside as a constant.
+The allocator also seems to lose a sixteenth of all warm pages, since a warm byte takes up to 1.22 where the parts add up to 1.15.
+
 **Not done.**
 
-- Sparse pages are not held as patches over zeroes. A new page is warm until a fold has it.
-- A leader that returns is not warmed before it gets its home back.
-- [cut-checkpoint-unused](../bugs/cut-checkpoint-unused.md) stays open, since the checkpoint's format did not have to change. A page's later patches may lie in the part that was cut off, so a format alone would not do either.
-  A way that needs none: a damaged peer's aid has the checksum of the very piece that it has lost, and any piece with that checksum would mend its file.
+- Sparse pages are not held as patches over zeroes. A new page is warm until a fold has it, and then takes no more than any cold page.
+- A node that has missed more than its leaders keep in memory needs copies before it votes. At 1.2 GiB, with a budget of 32 MiB, 2 s away under full load cost 13 s. A leader could read those entries from its disk.
+- Where all fits, the builds with and without cold pages were not timed against each other. No page is evicted there, and below 70% of the memory no image is tracked.

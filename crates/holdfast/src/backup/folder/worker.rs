@@ -37,6 +37,8 @@ const TRIES_AT_THE_STAMP: u32 = 3;
 /// All of a job's sections go to one home.
 const WRITERS_PER_JOB: usize = 6;
 const PAGES_PER_SECTION: usize = 256;
+/// A window grows only if it is full, and a few large sections would leave up to half of it unused.
+const SECTIONS_PER_WINDOW: usize = 8;
 const PAGE: u64 = PAGE_BYTES as u64;
 
 /// Serves a node until its orders end, or no command has sent any for a while. `report` gets the answer to each.
@@ -310,7 +312,7 @@ impl Site {
                     pages.push((space.0.layout.border().offset_at(distance_of(number * PAGE)) / PAGE, *page));
                 }
                 let bytes = pages.len() * PAGE_BYTES;
-                if pages.len() == PAGES_PER_SECTION || bytes >= writers.job_bytes() {
+                if pages.len() == PAGES_PER_SECTION || bytes >= writers.job_bytes() / SECTIONS_PER_WINDOW {
                     writers
                         .send(std::mem::replace(&mut pages, Vec::with_capacity(PAGES_PER_SECTION)), bytes)?;
                     board.note(done, all)?;
