@@ -39,6 +39,16 @@ On RACK, a warm `trees` made 6,300 sections a second beside `rewrite`'s 76,800. 
 
 The runs are short and of unequal lengths, so they show only a direction. RACK has not been run again.
 
+**Where the cores are the limit, this may cost rate.** `trees --entries 60000 --parts 2` on four crowded cores, in turn. The new build had no link-time optimization, and the run with 16 threads suggests what that costs:
+
+| a second; slowest in s | before | with all of this page's changes |
+|---|---|---|
+| 625 threads | 2,498; 2,242; 2,725, and 2.3; 3.3; 2.9 | 1,580; 1,711; 1,987, and 2.3; 2.1; 2.1 |
+| the same, before with no limit on tries, and after with a fixed one of 64 | 2,628; 2,336, and 2.8; 4.3 | 2,062; 2,037, and 1.8; 1.5 |
+| 16 threads | 1,797 | 1,536 |
+
+That leaves about a sixth unexplained. Lifting the old limit cost nothing there, so we suspect the shorter plans, which let more walks compete. It needs like builds on a quiet machine.
+
 ## One window
 [The limit](contention.md#the-limit-on-tries-in-flight) fell while over 12% of tries were retries. It dates from when a loser held its lines while it waited. Since then a queued try gives way, and the scheduler starts the losers.
 
