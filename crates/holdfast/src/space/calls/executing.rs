@@ -31,7 +31,6 @@ use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
 use crate::lock::lock;
-use crate::options::cores;
 use crate::{Addr, AsyncSection, Section, Space, block_on, exits};
 
 /// A run has overrun once the watcher has seen it this many times, which is before the homes give the executor up. Time
@@ -47,9 +46,6 @@ const REST_AFTER_SLOW_RUN: u32 = 4;
 const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
 /// The whole cluster waits for this thread, and its machine's other threads would take a third of its time.
 const NICENESS: libc::c_int = -10;
-/// With so many cores it asks for as much again, and so has one to itself among hundreds of threads that compute. With fewer, that
-/// would starve its own I/O thread.
-const CORES_FOR_TOP_PRIORITY: usize = 4;
 /// For the executor's own frames, beside as much as its callers have.
 const OWN_STACK_BYTES: usize = 1 << 20;
 
@@ -237,10 +233,8 @@ fn run(
 ) {
     // SAFETY: `gettid` has no conditions.
     watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
-    for _ in 0..=usize::from(cores() >= CORES_FOR_TOP_PRIORITY) {
-        // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
-        unsafe { libc::nice(NICENESS) };
-    }
+    // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
+    unsafe { libc::nice(NICENESS) };
     let heap = Heap::for_executor(Books::of(&space.0.layout), Some(space.0.size.clone()));
     let mut runner = Runner {
         section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),
