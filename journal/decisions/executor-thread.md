@@ -29,15 +29,17 @@ But 625 threads make two batches that take turns, so the rate is 312 calls over 
 | Freed blocks stay with busy structures, or with quiet ones | Four cores: misses on metadata fell from 0.11 a call to 0.07 |
 | Those four together | BOX: 28,000 without, and 32,800 with. DISTANT: 21,200 without, and 24,700 with |
 | An executor that is behind passes over no run that it can keep, and waits for larger batches | DISTANT, always on: 1.5 runs a section against 1.75, half the batches, and 41 µs a call against 46 |
-| The top priority, with four cores or more | Not measured. On RACK the thread waited for a core for 23% of its time |
 
 These are single verified runs of 5 to 7 s, on slower processors than the first table's. Runs of nearly equal builds on DISTANT made 21,400 to 25,500, rising through the sitting, so only the counts there are sure.
 The figures for BOX also had the higher bar below.
+
+On four cores, in turn, `orders` made 28,900 and 31,100 before and 30,000 and 36,500 after, and `timers` 38,000 and 38,200.
 
 ## What failed, and our wrong guesses
 - **We expected allocation to need blocks that are set aside.** It was 9% of the thread's time, and under a tenth of its misses. They were not built.
 - **A higher bar for becoming busy while calls are slow in the executor.** On DISTANT the executor's share only fell from 86% to 84%. The rate stayed, and the slowest rose from 1.3 s to between 1.5 and 2.0.
 - **Counting the waiting calls to tell that the executor is behind.** Each stamp lets in a burst, so the simulator's `distant` fell from 34,000 a second to 27,000. Now the thread must have had no pause for 0.2 s.
+- **The top priority for its thread.** On RACK that waited for a core for 23% of its time. With a niceness of -20 it still had only 67% of one, so this was taken out again.
 - **Rounds of 1.5 ms, and fewer stamps, under a backlog:** no gain. **A shallower crawl from written lines:** the same rate, and a slowest of 2.8 s.
 - **Asking a home to vouch only once for each time broke a test of `calls/lost_homes.rs`.** The needless second ask had kept a batch from the coordinator, where it would wait 2 s for a home that had no leader, with calls that did not need that home. Such a batch now fails after a brief wait.
 

@@ -17,4 +17,5 @@ Traffic went through tunnels that took about a core of each machine.
   The slowest calls waited 0.9 s for their turn, and then missed about twenty lines one by one.
 - **`trees`:** the machines were a third idle. In the sections that took over 1.5 s, 94% of the time went on reads, which waited 1 to 2.3 s for single lines that many sections wanted.
 
-The later changes to the executor have not been run here.
+With all the changes to the executor, on another draw of machines and with nodes built without LTO, `rewrite` made 85,700 and `queues --calls` 25,000. Its p99 was 1.7 s and its slowest 3.9 s.
+So the ratio is as before, and the slowest is worse. That build also asked for the top priority. `trees` was not run again.
