@@ -33,7 +33,7 @@ But 625 threads make two batches that take turns, so the rate is 312 calls over 
 These are single verified runs of 5 to 7 s, on slower processors than the first table's. Runs of nearly equal builds on DISTANT made 21,400 to 25,500, rising through the sitting, so only the counts there are sure.
 The figures for BOX also had the higher bar below.
 
-On four cores, in turn, `orders` made 28,900 and 31,100 before and 30,000 and 36,500 after, and `timers` 38,000 and 38,200.
+On four cores, in turn, `orders` made 28,900 and 31,100 before and 30,000 and 36,500 after, and `timers` 38,000, 32,000, 0,000 and 17,800 before and 38,200, 17,600, 19,500 and 0,000 after. The slowest of those shared its cores with a build.
 
 ## What failed, and our wrong guesses
 - **We expected allocation to need blocks that are set aside.** It was 9% of the thread's time, and under a tenth of its misses. They were not built.
