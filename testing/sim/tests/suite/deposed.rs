@@ -19,7 +19,8 @@ const REAL_CEILING_STEP: u64 = 1 << 20;
 fn stage_with_an_old_reader() -> (World, Peer, Peer, Try<Program>) {
     let (mut world, a, b) = stage_with(Setup { ceiling_step: REAL_CEILING_STEP, ..Setup::new(5, 2, 3) });
     assert_eq!(read(&mut world, a, [X, Z, Y]), Ok([0, 0, 0]));
-    let (old_reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, 2 * PAGE);
+    // In home 0's next run, since the misses of X and Z have warmed all of theirs.
+    let (old_reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, 2 * RUN_BYTES);
     (world, a, b, old_reader)
 }
 
