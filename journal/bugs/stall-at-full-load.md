@@ -12,7 +12,7 @@ tests: [`saturated_machines_that_stall_keep_the_bound`](../../testing/sim/tests/
 **How it shows.** The same stalls on nine saturated machines of the simulator raise the slowest section from 1.1 s to 3.2 s.
 
 **Cause.** There were two. A stall and the long round after it made a silence of just over 500 ms, so the machine's homes had an election, and another as they were handed straight back. Sections took up to 4.8 s.
-A saturated node now always gets 750 ms, and that run has no election.
+A node that its own work has saturated now gets 750 ms, and that run has no election.
 
 The other is not known. We had suspected the programs' windows, since a stall at any one home passes for a queue of 400 ms. **That guess was wrong.** With a window that heeds only a queue that has stood for a while,
 and with one that never falls below 100 tries, three seeds ran exactly as they do without. So no section of this test waits for its window. With twice the failover time the slowest section took 1.96 s, which points to some other timer.

@@ -180,6 +180,19 @@ fn lateness_lengthens_a_timeout_for_as_long_as_it_is_remembered() {
 }
 
 #[test]
+fn a_peer_that_only_waits_for_its_core_is_missed_sooner_than_one_that_works() {
+    let timeout = |got, stolen_percent| {
+        let [mut node, ..] = Mesh::new().nodes;
+        let now = node.heard_at(1).unwrap();
+        let core_use = CoreUse { wanted: 95, got, round_ms: 1 };
+        node.handle_probe(1, Probe { core_use, ..node.probe(1, &Estimate::default(), now) }, now);
+        node.hear_of_theft(1, stolen_percent, now);
+        node.timeout(1) - node.usual_round_trip()
+    };
+    assert_eq!([timeout(90, 0), timeout(10, 0), timeout(10, 5)], [750 * MS, 500 * MS, 750 * MS]);
+}
+
+#[test]
 fn work_excuses_a_saturated_node_among_busy_ones_and_a_burst_but_no_fault() {
     let is_excused = |(wanted, got, round_ms), other, trips, trip_ms| {
         let (mut link, timers, trip) = (Estimate::default(), Timing::default().timers(), MS * trip_ms);
