@@ -17,4 +17,4 @@ tests: [`bad_spells_on_crowded_machines_convict_nobody`](../../testing/sim/tests
 
 **Why it is open.** A longer wait would add as much to the death of such a machine, which takes sections to 1.3 s already.
 
-**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` demands no limp, no election and the 2 s. It passes under two seeds of eight.
+**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` fails if a node limps. It also demands no election and the 2 s, which may fail, and holds under two seeds of eight.

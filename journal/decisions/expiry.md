@@ -47,6 +47,6 @@ The earlier one had real steps, so it had not packed any ledger yet, as it does 
 One node stayed exactly flat. The other two still rose by 0.4 KB for each program, and we did not find whether that is the allocator or something that stays. Three homes' checkpoints, written minutes apart, took 127 to 143 KB each.
 
 ## Tests that changed
-Five tests demand an answer after several days, or count on outcomes that stay. They now run at level 2, where that still holds, and are otherwise as they were: `an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days`,
+Five tests demand an answer after several days, or count on outcomes that stay. They now run at level 2, where that still holds, and again at level 3, within one day: `an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days`,
 `a_commit_that_waits_for_days_gets_its_answer`, `a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it`, `a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed` and `a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_stopped`.
-The random runs allow "forgotten" for a try in doubt or a call only if it began at least a day before, by the true time and that run's length of a day.
+The random runs allow "forgotten" for a try in doubt or a call only if both its beginning and its program's fence were at least a day before, by the true time and that run's length of a day.

@@ -122,6 +122,7 @@ impl Caller {
         let call = program.books.borrow().calls.len();
         let made = MadeCall {
             process: program.cache_owner,
+            epoch: program.shared().epoch(),
             body: body.clone(),
             hangs_for,
             began: program.true_time(),

@@ -115,7 +115,11 @@ impl Worker {
                 let answer = ask(&self.program, name, id).await;
                 // If the id was made known, another thread of this process may have ended the doubt long ago.
                 let is_private = self.program.books.borrow().ids.iter().all(|&(_, known)| known != id);
-                let has_expired = self.program.true_time() - began >= self.program.books.borrow().day;
+                let has_expired = self.program.books.borrow().days.has_expired(
+                    Some(id.id.epoch),
+                    began,
+                    self.program.true_time(),
+                );
                 assert!(
                     !is_private || has_expired || answer != Some(Answer::Forgotten),
                     "{id:?} was forgotten while in doubt"

@@ -21,6 +21,8 @@ pub enum Body {
 pub struct MadeCall {
     /// The [process](super::Program::cache_owner) that made it.
     pub process: u16,
+    /// Its compute node's, as it began.
+    pub epoch: Option<holdfast_wire::Epoch>,
     /// What its procedure does.
     pub body: Rc<Body>,
     /// How long its procedure hangs when an executor runs it.

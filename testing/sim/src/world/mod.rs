@@ -12,6 +12,7 @@ mod clock;
 mod compute;
 mod copies;
 mod cores;
+mod days;
 mod drive;
 mod faults;
 mod health;
@@ -244,7 +245,7 @@ impl World {
         let mut world = World {
             machines: setup.layout.nodes.iter().map(|_| Machine::new(&setup, &mut rng)).collect(),
             network: Network::new(setup.latency, setup.jitter),
-            books: Rc::new(RefCell::new(Books { day: setup.day(), ..Books::default() })),
+            books: Rc::new(RefCell::new(Books { days: days::Days::new(setup.day()), ..Books::default() })),
             setup,
             rng,
             coverage: Coverage::default(),
@@ -481,6 +482,7 @@ impl World {
         assert!(node.drain_messages().next().is_none(), "a message would wait for the next round");
         node.take_demand().into_iter().for_each(|demand| meter.expect(demand));
         self.oracle.iter_mut().for_each(|oracle| oracle.look_at_node(node.view()));
+        self.books.borrow_mut().days.look_at(node.view(), self.now);
         // Where rounds take no time, the nodes take turns at saying that they lag a little, so that envelopes change their ways.
         let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);
         let took = self.cores.last_round(Peer::Node(id)).unwrap_or(Micros::from(lags) * crate::MILLI);

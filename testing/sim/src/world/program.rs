@@ -44,7 +44,7 @@ pub struct Books {
     /// How many threads were started to run a single section.
     pub extra_threads: u16,
     /// How long a witness must keep a fenced program's outcomes.
-    pub day: Micros,
+    pub days: super::days::Days,
     /// The load is to finish its sections and begin no more.
     pub closing: bool,
 }

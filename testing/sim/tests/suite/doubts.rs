@@ -25,8 +25,10 @@ pub fn at_level_2(setup: Setup) -> Setup {
     Setup { levels: Levels { oldest: Level::SECOND, newest: Level::SECOND }, ..setup }
 }
 
-pub fn stage_with_quick_days_at_level_2() -> (World, Peer, Peer) {
-    stage_with(at_level_2(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) }))
+/// Two quick days are days at level 2. At level 3 the steps are longer, so that `waits` of them take most of one day.
+pub fn at_both_levels(waits: u32) -> [Setup; 2] {
+    let setup = |age_step| Setup { age_step: Some(age_step), ..Setup::new(5, 2, 3) };
+    [at_level_2(setup(QUICK_AGE_STEP)), setup(QUICK_AGE_STEP * (2 * waits + 1))]
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Outcome {
@@ -136,8 +138,12 @@ fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
 
 #[test]
 fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
-    for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
-        let (mut world, a, b) = stage_with_quick_days_at_level_2();
+    let cases = [(true, Committed), (false, Aborted)];
+    for ((arrives, outcome), setup) in
+        cases.into_iter().flat_map(|it| at_both_levels(3).map(|setup| (it, setup)))
+    {
+        let is_at_level_2 = setup.levels.newest == Level::SECOND;
+        let (mut world, a, b) = stage_with(setup);
         let earlier = commit_at_home_0(&mut world, a);
         let mut attempt = write_both(&mut world, a);
         let id = attempt.id();
@@ -149,7 +155,7 @@ fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
         assert_eq!(world.finish(commit), Err(Failure::Unknown));
         world.run_for(2 * QUICK_DAY);
         fail_over(&mut world, 0);
-        assert_eq!(ask(&mut world, b, earlier), Forgotten);
+        assert_eq!(ask(&mut world, b, earlier), if is_at_level_2 { Forgotten } else { Committed });
         assert_eq!(ask(&mut world, b, id), outcome);
         world.run_for(2 * QUICK_DAY);
 
@@ -203,20 +209,22 @@ fn an_owners_day_does_not_run_while_its_try_is_undecided() {
 /// As in `hf_run` with a long timeout.
 #[test]
 fn a_commit_that_waits_for_days_gets_its_answer() {
-    let (mut world, a, _) = stage_with_quick_days_at_level_2();
-    world.intercept(is_yes);
-    let commit = world.spawn(a, async move |mut program| {
-        program.timeout = Duration::from_secs(3600);
-        let mut attempt = program.begin(Mode::Writing);
-        put(&mut attempt, X, 1);
-        attempt.commit().await
-    });
-    world.run_for(SECOND / 100);
-    let links = world.isolate(&[a]);
-    assert!(!world.stop_intercepting().is_empty());
-    world.run_for(2 * QUICK_DAY);
-    world.mend(&links);
-    assert_eq!(world.finish(commit), Ok(()));
+    for setup in at_both_levels(1) {
+        let (mut world, a, _) = stage_with(setup);
+        world.intercept(is_yes);
+        let commit = world.spawn(a, async move |mut program| {
+            program.timeout = Duration::from_secs(3600);
+            let mut attempt = program.begin(Mode::Writing);
+            put(&mut attempt, X, 1);
+            attempt.commit().await
+        });
+        world.run_for(SECOND / 100);
+        let links = world.isolate(&[a]);
+        assert!(!world.stop_intercepting().is_empty());
+        world.run_for(2 * QUICK_DAY);
+        world.mend(&links);
+        assert_eq!(world.finish(commit), Ok(()));
+    }
 }
 
 #[test]

@@ -57,6 +57,20 @@ fn fence(world: &mut World, peer: Peer) {
 /// Each node has 64 KiB beside its pages. One program is in doubt throughout, and comes back only when no epoch is to be had.
 #[test]
 fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
+    crash_programs_until_one_is_refused(at_level_2);
+}
+
+#[test]
+fn nor_does_it_within_a_day_at_level_3() {
+    crash_programs_until_one_is_refused(within_a_day);
+}
+
+/// Nothing expires before the test ends.
+fn within_a_day(setup: Setup) -> Setup {
+    Setup { age_step: Some(QUICK_AGE_STEP * 5), ..setup }
+}
+
+fn crash_programs_until_one_is_refused(adapt: fn(Setup) -> Setup) {
     let setup = Setup {
         memory_budget_bytes: BUDGET_BYTES as usize,
         memory_limit_bytes: BUDGET_BYTES + (64 << 10) + HOMES * PAGE_BYTES as u64 * 13 / 10,
@@ -64,7 +78,7 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
         gives_notice: false,
         ..Setup::new(3, HOMES as u32, 3)
     };
-    let (mut world, doubter, resident) = stage_with(at_level_2(setup));
+    let (mut world, doubter, resident) = stage_with(adapt(setup));
     world.oracle = None;
     write_at_every_home(&mut world, resident);
     let mut attempt = write_both(&mut world, doubter);
@@ -94,7 +108,7 @@ fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
     }
     world.stop_intercepting();
     assert!(fullness(&world).is_full_of_outcomes && fullness(&world).memory_percent > 100);
-    // In these steps, that is more than a day.
+    // In quick steps, that is more than a day.
     world.run_for(20 * SECOND);
     let percent = fullness(&world).memory_percent;
     for _ in 0..3 {
@@ -177,14 +191,14 @@ fn ended_epochs_are_packed_although_all_nodes_keep_restarting() {
 }
 
 /// Programs crash until one is refused. Node 2 is small, and the others have plenty. Nobody is attached afterwards.
-fn with_one_node_full_of_outcomes() -> World {
+fn with_one_node_full_of_outcomes(adapt: fn(Setup) -> Setup) -> World {
     let setup = Setup {
         memory_budget_bytes: BUDGET_BYTES as usize,
         age_step: Some(Duration::from_millis(100)),
         gives_notice: false,
         ..Setup::new(3, HOMES as u32, 3)
     };
-    let (mut world, a, b) = stage_with(at_level_2(setup));
+    let (mut world, a, b) = stage_with(adapt(setup));
     world.oracle = None;
     write_at_every_home(&mut world, a);
     [a, b].into_iter().for_each(|peer| world.detach(peer));
@@ -213,32 +227,33 @@ fn with_one_node_full_of_outcomes() -> World {
 
 #[test]
 fn a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_stopped() {
-    let mut world = with_one_node_full_of_outcomes();
-    let percent = |world: &World| world.node(2).unwrap().status(false).fullness.memory_percent;
-    let before = percent(&world);
-    for _ in 0..20 {
-        let backup = world.attach_for(Purpose::Backup);
-        assert!(joins(&mut world, backup), "a backup is refused");
-        let pages = world.perform(backup, async |program| {
-            let (mut copier, mut attempt) =
-                (Copier::new(1 << 20, &Default::default()), program.begin(Mode::ReadOnly));
-            let mut pages = 0;
-            while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
-                pages += changes.iter().flat_map(|it| it.pages()).count() as u64;
-            }
-            pages
-        });
-        assert_eq!(pages, HOMES);
-        world.detach(backup);
-    }
-    assert!(percent(&world) <= before);
+    for mut world in [at_level_2, within_a_day].map(with_one_node_full_of_outcomes) {
+        let percent = |world: &World| world.node(2).unwrap().status(false).fullness.memory_percent;
+        let before = percent(&world);
+        for _ in 0..20 {
+            let backup = world.attach_for(Purpose::Backup);
+            assert!(joins(&mut world, backup), "a backup is refused");
+            let pages = world.perform(backup, async |program| {
+                let (mut copier, mut attempt) =
+                    (Copier::new(1 << 20, &Default::default()), program.begin(Mode::ReadOnly));
+                let mut pages = 0;
+                while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
+                    pages += changes.iter().flat_map(|it| it.pages()).count() as u64;
+                }
+                pages
+            });
+            assert_eq!(pages, HOMES);
+            world.detach(backup);
+        }
+        assert!(percent(&world) <= before);
 
-    let peer = world.attach();
-    assert!(!joins(&mut world, peer));
-    world.kill(Peer::Node(2), Death::Killed);
-    world.run_for(5 * SECOND);
-    assert!(joins(&mut world, peer));
-    write_at_every_home(&mut world, peer);
+        let peer = world.attach();
+        assert!(!joins(&mut world, peer));
+        world.kill(Peer::Node(2), Death::Killed);
+        world.run_for(5 * SECOND);
+        assert!(joins(&mut world, peer));
+        write_at_every_home(&mut world, peer);
+    }
 }
 
 /// The program commits and is fenced until it does not rejoin, which must be soon. Its bound is that of a few epochs.

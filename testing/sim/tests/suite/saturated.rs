@@ -177,6 +177,7 @@ fn saturated_machines_that_stall_keep_the_bound() {
     fleet.run(2 * ENOUGH_THREADS, 2);
     let before = fleet.run(2 * ENOUGH_THREADS, 2);
     assert!(before.slowest <= 2 * SECOND, "the load alone misses the bound: {before:?}");
+    let elections_before = elections(&fleet.world);
     for (node, program) in (0..8).zip(fleet.world.computes()) {
         for (change, lasts) in [(World::pause as fn(&mut World, Peer), 400), (World::resume, 600)] {
             [Peer::Node(node), program].into_iter().for_each(|process| change(&mut fleet.world, process));
@@ -185,5 +186,6 @@ fn saturated_machines_that_stall_keep_the_bound() {
     }
     let after = fleet.run(2 * ENOUGH_THREADS, 2);
     println!("{before:?} before the stalls, and {after:?} with them");
+    assert_eq!(elections(&fleet.world), elections_before, "a stall has caused an election");
     known_race("stall-at-full-load", TOO_SLOW, || assert!(after.slowest <= 2 * SECOND, "{TOO_SLOW}"));
 }

@@ -268,7 +268,9 @@ impl<'a> Judge<'a> {
                     self.name(run)
                 );
             }
-            let has_expired = call.ended.is_some_and(|(ended, _)| ended - call.began >= self.books.day);
+            let has_expired = call
+                .ended
+                .is_some_and(|(ended, _)| self.books.days.has_expired(call.epoch, call.began, ended));
             match (call.ended.map(|(_, result)| result), saved) {
                 (Some(Err(Failure::Forgotten)), _) if has_expired => {}
                 (Some(Err(failure @ (Failure::Unknown | Failure::Forgotten))), _) => {
