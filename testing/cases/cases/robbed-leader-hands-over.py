@@ -1,5 +1,6 @@
 """Each node reads a /proc/stat of its own, by which its host takes 5% of the time. Then one's takes 60%. That node must hand over its homes,
-`status` must name it, and it must get them back afterwards. A program counts all the while. In the control that host takes 5% too."""
+`status` must name it, and it must get them back afterwards. A program counts all the while. In the control that host takes 5% too.
+Stolen time moves no home to nodes that wait for their cores, so the nodes see none of the waits that other tests cause."""
 import threading
 from lab import *
 
@@ -28,7 +29,8 @@ def main(turn: int) -> None:
     threading.Thread(target=steal, daemon=True).start()
     cluster = Cluster(3, homes=6)
     for id in range(3):
-        cluster.start(id, prefix=[*on(id), "unshare", "--mount", "sh", "-c", f'mount --bind stat-{id} /proc/stat && exec "$@"', "sh"])
+        mounts = f"mount --bind stat-{id} /proc/stat && mount --bind /dev/null /proc/$$/task/$$/schedstat"
+        cluster.start(id, prefix=[*on(id), "unshare", "--mount", "sh", "-c", f'{mounts} && exec "$@"', "sh"])
     need(cluster.is_healthy(60) and within(60, leads), "node 1 leads nothing")
     with open("counts.txt", "w") as record:
         counter = subprocess.Popen([os.path.abspath(build_c("counter.c")), cluster.file], stdout=record)
