@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: A leader whose link is cut to a fraction loses its homes in about a second. Sections that already wait for a busy line there can then take over 2 s. On crowded cores, calls have taken 3.3 s.
+summary: A leader whose link is cut to a fraction loses its homes in about a second. Sections that already wait for a busy line there can then take over 2 s. On crowded cores sections have taken 7 s, when a second leader's link was cut soon after the first.
 workaround: Use calls or adds on busy lines.
 tests: [`nor_does_one_that_has_a_busy_line`](../../testing/sim/tests/suite/limping.rs)
 ---
@@ -25,8 +25,14 @@ The open part: `limping::nor_does_one_that_has_a_busy_line`, which is expected t
 **Cost.** One byte in each probe. In an overload, an heir's homes may move once more. That has not been run on many real machines.
 
 ## On crowded cores
-Three clusters ran `holdfast chaos` with four `narrow-leader` faults each, at the same time, on four cores beside eight busy loops. In two such runs the slowest section took 1.36 and 1.19 s with 0.3.0, 1.17 and 1.83 s with `1b1e4761`,
-and **3.26 and 3.24 s** with the fixes for crowded machines. A third run of that build had 2.58 s. The narrow node had lost its homes 0.7 to 1.0 s after the fault with 0.3.0, and mostly 1.2 to 1.8 s after it with that build.
+A less optimized build once took 2.6 to 3.3 s where 0.3.0 took 1.2 to 1.4 s. Release builds do not show that difference. They ran `holdfast chaos` at the same time, with four `narrow-leader` faults each, on four cores beside compilers and up to four busy loops.
 
-The comparison is not even. That build was less optimized and carried less, so chaos narrowed its links to 1 Mbit/s where the others mostly had 2 or 3. The slow sections that we looked at in the last run were calls that began as the link narrowed,
-and ended some 1.5 s after the homes had moved. That wait was not traced. **The comparison should be repeated with a release build.**
+| seed | the slowest section with 0.3.0 | with `2e3cbe75` |
+|---|---|---|
+| 2 | 2.06 s | 1.63 s |
+| 3 | 11.49 s | 2.24 s |
+| 5 | 4.94 s | 6.78 s |
+| 6 | 1.75 s | 1.88 s |
+
+**Both miss the bound.** Chaos chooses each rate from the traffic, so those were not always equal, and with seed 3 neither were the victims.
+With seed 5, the first sections to miss it in both releases met a node that was narrowed to 1 Mbit/s a few seconds after another had been widened. The two shared homes, and one hand-back to the first took a second or failed. We did not trace the waits, nor the 11 s.

@@ -22,7 +22,7 @@ The simulator's cores can now lose time to a host, in stops of random length ([s
 | A host that steals 2% earns its machine a stall's timeout. | Followers stood after 242 to 462 ms. | They stood once, after 503 ms. That is still 2 elections, and [a limit](../bugs/load-causes-failover.md). |
 | Machines tell each other their stolen time. | 176 sections a second of 223, slowest 1.1 s | 205 of 220, slowest 0.6 s, and one election for each home |
 | Loss is held against the neighbours' loss. | up to five elections a minute at 3 to 5% | none |
-| A saturated node always gets 750 ms. | stalls at full load: 4.8 s | 3.2 s, [still too slow](../bugs/stall-at-full-load.md) |
+| A saturated node gets 750 ms, [unless it is crowded](../runs/checks-0.4-health.md#both-releases-on-starved-cores). | stalls at full load: 4.8 s | 3.2 s, [still too slow](../bugs/stall-at-full-load.md) |
 
 The slowest section in those spells was 1.9 to 3.3 s before, and 2.0 to 4.4 s in three runs after. It is not cured.
 A program's lateness is now weighed by the same function.
@@ -42,7 +42,7 @@ A node is now *crowded* while it waits for a core longer than it runs. These fig
 | A relapse is a conviction after the node has got a home back. | Spells of one limp cost 25 s of rest. | 5 s |
 
 A later run on those machines had about 80 elections in seven minutes, after its founding. It had 250 homes in place of 750 and other changes too, so the two runs do not compare well.
-In 68 of its 70 verdicts fewer than two peers accused the node. So the rule on stolen time still moves homes while most peers are not crowded. We would next demand an accuser for it.
+In 68 of its 70 verdicts fewer than two peers accused the node. So the rule on stolen time still moves homes while most peers are not crowded. [Demanding an accuser for it failed](../runs/checks-0.4-health.md#a-verdict-by-stolen-time-alone).
 
 **The simulator did not show the main cause of the late leader's miss.** On real processes, with those changes, it still led for up to 9 s. A trace of each beat showed trips of 122 to 150 ms against a standard of 40 to 70, times four.
 That was the allowance for queues: waits for a core of 7 or 8 ms, times eight. Release 0.3.0 had it too, but needed one moment at which it was low, and the new sum needs three in a row at most peers.

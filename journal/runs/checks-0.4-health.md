@@ -74,3 +74,52 @@ So chaos took the cluster for settled, and the homes went back during the next f
 `cut-node` took 1.24 s at most in four faults on those cores, and 1.13 s with 0.3.0. Its 2.007 s did not recur, and is not explained.
 
 **`narrow-leader` [missed the bound there](../bugs/narrow-leader.md#on-crowded-cores).**
+
+## A second check: crowded machines and expiry
+Another model that wrote none of the code ran release builds of 0.3.0 and `2e3cbe75`, at the same time and with the same seeds. They shared four cores with compilers, and mostly with busy loops.
+No answer was wrong and nothing was lost. [`narrow-leader` is no worse than in 0.3.0](../bugs/narrow-leader.md#on-crowded-cores), as far as four seeds can tell.
+
+### Both releases on starved cores
+| fault | the slowest section of each run with 0.3.0, in s | with `2e3cbe75` |
+|---|---|---|
+| `late-leader` | 1.56 | 1.44 |
+| `packet-loss`, `incoming-loss`, `outgoing-loss` | 0.60, 0.58, 0.83 | 0.60, 0.87, 0.78 |
+| `kill-leader`, `kill-root`, `pause-leader` | 0.55, 1.02, 0.80 | 0.65, 1.34, 1.09 |
+| `twin` | 1.19, 1.27, 1.15 | **2.53**, 1.29, 1.45 |
+| the operator's six other mistakes | 0.74 at most | 0.92 at most |
+| `closed-to-one` | **2.52**, 0.48 | **2.14**, 0.70 |
+| `closed-beside-dead` | 1.15, 0.67 | **2.31**, 0.65 |
+
+The misses came while four clusters, a fifth under an upgrade, four busy loops and a compiler shared those cores. So both releases [miss the bound](../bugs/load-causes-failover.md) when they are starved enough.
+The case `throttled-leader-keeps-homes` held on those cores.
+
+**A failover took 250 ms longer than in 0.3.0.** Followers mostly stood after 755 ms of silence, against 507. A node that waits for its core counts as saturated, and a saturated node always got 750 ms.
+A crowded one now gets what 0.3.0 gave it, unless a host steals. That fix has a unit test, and has not run on real processes.
+
+### An upgrade across an expiry
+Three nodes of 0.3.0 were upgraded under nine programs of both releases. The new nodes' day took 15 s. Each program had eight threads of calls about one line, and four of sections with ids. Each call and each section counted in a word of its own.
+Seven programs were cut off from their answers, and six of those also paused: from before the upgrade or after it, for 9 to 70 s. Meanwhile one node was killed, and then all. Another program kept asking for their outcomes.
+
+Among 69,000 calls, none took effect twice, and none that failed took effect. Nothing that had committed was called aborted. The 24 calls and 7 sections in doubt that outlasted the day were "forgotten", and all had committed.
+The program that was away for 9 s got all its answers. A program of 0.3.0 that wakes after `upgrade --finish` is refused, so its open calls wait until it is ended.
+
+### A verdict by stolen time alone
+We demanded that one peer also finds the node late, in place of the rule about crowded peers. In the real runs' logs, 92% and 94% of the verdicts had no accuser.
+But `machines_that_lose_half_their_time_give_up_their_homes_once` then failed: nobody accuses a node that is merely busier, so both kept their homes, and the others made 192 sections a second in place of 212. So the rule stays.
+
+We also replayed nine minutes of 250 machines' stolen time. The bar at two thirds was passed 298 times, and one at a half 78 times. So a higher bar among crowded peers would bring many elections back.
+In nine of ten real verdicts the node ran for 5% of the time or less. We would next try demanding that it has real work.
+
+### Changed tests
+| test | verdict |
+|---|---|
+| five tests of outcomes that last, moved to level 2 | As strict there, but level 3 had lost their checks within the day: a failover, replaced replicas, a program that rejoins, and nodes that are full. Each now runs at both levels. |
+| "forgotten" in the random runs | Too weak. A day from the try's beginning sufficed, even if its program was never fenced. It now also takes a day from the fence. |
+| `bad_spells_on_crowded_machines_convict_nobody` | Too weak: the mark that lets it pass or fail also covered the part that is cured. A node that limps now fails it. |
+| `saturated_machines_that_stall_keep_the_bound` | Its demand was the same, but nothing held the cured part. An election now fails it. |
+| `nor_does_its_onset` | Stricter, since it has lost its mark. |
+| `results_that_nobody_fetches_are_bounded_and_none_is_dropped` | Its expected failure demanded room after a minute, which would break the promised day. It now demands no room then, and room after two days. That is right. |
+| the timed tests run last | Their limits and faults are the same. The crowding that they have lost was no part of them, and the table above has it. Their mutex does nothing under nextest, where `scripts/test` gives each six cores. |
+
+The case `robbed-leader-hands-over` began to fail on a busy machine, since stolen time no longer convicts among crowded peers. Its nodes now see no waits for a core. Its demands are the same, and it passes beside the same load.
+**So a robbed machine among crowded ones keeps its homes** until its peers find it late.
