@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::thread;
 
+use holdfast::bytemuck::Zeroable;
 use holdfast::collections::Queue;
 use holdfast::layout::Layout;
 use holdfast::{Plain, Ptr, Result, RootType, Section, Space, Spare, block_on};
@@ -26,6 +27,7 @@ macro_rules! build {
 build!(first { pub id: u64, pub spare: Spare<32> });
 build!(with_cost { pub id: u64, pub cost: u64, pub spare: Spare<24> });
 build!(with_rest { pub id: u64, pub spare: Spare<8>, pub rest: [u64; 3] });
+build!(with_float_rest { pub id: u64, pub spare: Spare<8>, pub rest: [f64; 3] });
 build!(with_all { pub id: u64, pub cost: u64, pub rest: [u64; 3] });
 build!(with_price { pub id: u64, pub price: u64, pub spare: Spare<24> });
 build!(with_float { pub id: u64, pub cost: f64, pub spare: Spare<24> });
@@ -94,7 +96,6 @@ fn a_new_field_is_recorded_first_and_then_keeps_its_meaning() {
     open::<with_link::Shop>(&space).unwrap();
 }
 
-/// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.
 #[test]
 fn spare_bytes_have_one_meaning_under_all_roots() {
     let (_cluster, space) = start(1);
@@ -124,6 +125,44 @@ fn spare_bytes_have_one_meaning_under_all_roots() {
     open::<with_cost::Shop>(&space).unwrap();
 }
 
+#[test]
+fn new_fields_of_one_name_have_one_type_under_all_roots() {
+    fn clashes<One: Plain, Other: Plain>() -> bool {
+        let (_cluster, space) = start(1);
+        space.run(|section| section.root_or_create("job", |_| Ok(first::Job::zeroed()))).unwrap();
+        record::<One>(&space).unwrap();
+        let recorded = space.run(|section| section.record_layout::<Other>("job"));
+        recorded.is_err_and(|error| error.to_string().contains("same spare bytes"))
+    }
+    assert!(clashes::<with_link::Shop, with_other_link::Job>());
+    assert!(clashes::<with_rest::Shop, with_float_rest::Job>());
+    assert!(!clashes::<with_link::Shop, with_link::Job>());
+}
+
+#[test]
+fn a_field_keeps_its_meaning_when_its_root_is_gone() {
+    let (_cluster, space) = start(1);
+    record::<with_cost::Shop>(&space).unwrap();
+    let job = Ptr::<with_cost::Job>::at(open::<with_cost::Shop>(&space).unwrap().addr());
+    space.run(|section| section.store(job, &with_cost::Job { cost: 7, ..Zeroable::zeroed() })).unwrap();
+    let archive = |section: &mut Section| {
+        let shop = section.root::<first::Shop>("shop")?.unwrap();
+        let job = section.load(shop)?.jobs[0];
+        section.root_or_create("archive", |_| Ok(job))?;
+        section.root_set("shop", holdfast::Addr::NULL)
+    };
+    space.run(archive).unwrap();
+    let price = space.run(|section| {
+        section.record_layout::<with_price::Job>("archive")?;
+        let job = section.root::<with_price::Job>("archive")?.unwrap();
+        section.load(job).map(|job| job.price)
+    });
+    holdfast_known::known_issue("spare-bytes-outlive-their-root", "a cost was read as a price", || {
+        assert_ne!(price, Ok(7), "a cost was read as a price");
+    });
+}
+
+/// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.
 #[test]
 fn a_build_that_shows_no_name_for_its_new_field_is_refused() {
     fn refusal<T: Plain>(space: &Space, field: &str) -> String {

@@ -129,7 +129,10 @@ impl NewField<'_> {
             other.namesakes(self.of, self.name).map(|fields| self.older.additions(self.of, (other, fields)));
         let rival = theirs.find_map(|added| {
             // A union's fields overlap each other.
-            let is_known = added.iter().any(|it| other.meaning_of(it) == self.newer.meaning_of(&self.field));
+            let is_known = added.iter().any(|it| {
+                other.meaning_of(it) == self.newer.meaning_of(&self.field)
+                    && self.newer.compare(self.field.of, other, it.of).is_ok()
+            });
             let overlaps = |it: &Field| it.offset < bytes.end && bytes.start < other.bytes_of(it).end;
             added.into_iter().find(overlaps).filter(|_| !is_known)
         })?;
