@@ -20,6 +20,9 @@ A second trial asked for "feed loses to dispatch on `world.graph.weight`". The w
 Misra and Gries's rule, which the names used, drops exactly the lines that lose once. Now rare neighbours give their counts to one of them, so a list keeps its sum and an array its share.
 A loser's own retry writes the line too, which by itself would have a lone feed lose to itself. Leaving out one commit for each line still blamed it for 43% in a staged test. So a section is its own rival only if two of its name were held up at once, and a large block's average counts where no rival was seen.
 
+The samples have no times. Straight after `freight load`, its loader was named the winner of most losses, though it had ended before the first. Leaving out the periods without losses would not do, since its last second borders on the first loss.
+So the root drops the samples of a section that ended before any loser's midpoint. One that caused under half of each loser's losses, and then ended, goes unnamed.
+
 The heap stores no types. So the command searches from the roots, each path in turn, for a few seconds, and guesses the rest by size.
 Only an executor knows why it declined a call, and in C++ only the caller knows the call's place. Both report the procedure's id, so no message of the calls' protocol changed.
 

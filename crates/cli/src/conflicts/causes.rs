@@ -198,7 +198,10 @@ impl<'a> Touches<'a> {
                 (writes || with_readers) && (name != loser || with_itself)
             })
         };
-        let mut weights = seen(event == Event::LostWriting, overlaps);
+        // A wait does not say whether it was to write.
+        let writes_there = self.by_line.get(&line).is_some_and(|seen| seen.contains_key(&(loser, true)));
+        let mut weights =
+            seen(event == Event::LostWriting || event == Event::Waited && writes_there, overlaps);
         for with_itself in [overlaps, true] {
             if weights.is_empty() {
                 weights = seen(event != Event::LostReading, with_itself);
@@ -349,4 +352,26 @@ fn declined(record: &Record, contention: &Contention) -> Vec<Declined> {
     declined.retain(|it| it.calls > 0);
     declined.sort_by_key(|it| Reverse(it.calls));
     declined
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_waits_for_the_reader_of_its_line_and_not_for_a_neighbour() {
+        let touches = Touches {
+            by_line: [(0, [(("feed", true), 100.0), (("plan", false), 40.0)].into())].into(),
+            by_block: [(0, [(("feed", true), 2.0), (("neighbour", true), 30.0)].into())].into(),
+            ..Touches::default()
+        };
+        let place = Place {
+            object: "roads".into(),
+            type_name: None,
+            fields: String::new(),
+            block: Some((0, 1 << 20)),
+        };
+        assert_eq!(touches.blame("feed", false, Event::Waited, 0, &place), [(("plan", false), 1.0)].into());
+        assert_eq!(touches.blame("plan", false, Event::Waited, 0, &place), [(("feed", true), 1.0)].into());
+    }
 }

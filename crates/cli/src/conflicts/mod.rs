@@ -80,7 +80,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     report.holdups = Holdup::all(&survey);
     report.holdups.retain(|holdup| Duration::from_millis(holdup.seen.ago_ms) <= args.last);
     report.keep_top(args.top);
-    crate::print(&if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() })
+    crate::print(&if args.json { to_json(&report)? } else { report.to_string() })
+}
+
+/// JSON allows the controls from DEL on to stand as they are, but a terminal may obey them.
+fn to_json(report: &Report) -> serde_json::Result<String> {
+    let escape = |it: char| match it {
+        '\x7f'..='\u{9f}' => format!("\\u{:04x}", u32::from(it)),
+        _ => it.into(),
+    };
+    Ok(serde_json::to_string_pretty(report)?.chars().map(escape).collect::<String>() + "\n")
 }
 
 /// Until an upgrade is finished, programs report nothing. The homes' leaders know their busiest lines, with no names and no period.

@@ -71,7 +71,9 @@ fn stage(space: &Space, loser: &str, winner: &str, work: impl Fn(&mut Section) -
 }
 
 fn report(folder: &Path, options: &str) -> Value {
-    serde_json::from_str(&succeeds(folder, &format!("conflicts --json --top 99 {options}"))).unwrap()
+    let json = succeeds(folder, &format!("conflicts --json --top 99 {options}"));
+    assert!(!json.contains(|it: char| it.is_control() && it != '\n'), "{json:?}");
+    serde_json::from_str(&json).unwrap()
 }
 
 fn section_of<'a>(report: &'a Value, name: &str) -> Option<&'a Value> {
@@ -92,7 +94,7 @@ fn it_names_the_loser_the_winner_the_object_and_the_field() {
         ("plan", "feed", "world.weights", ""),
         ("push", "other push", "world.jobs", ""),
         ("file", "other file", "world.by_id", ""),
-        ("log", "other log", "world.by_time", ""),
+        ("log", "other\u{9b}\x1b log", "world.by_time", ""),
     ];
     let mut seen = Value::Null;
     // A report may be lost, and its counts with it.
@@ -106,7 +108,9 @@ fn it_names_the_loser_the_winner_the_object_and_the_field() {
         }
         stage(&space, "push", "other push", |it| world.jobs.push(it, 1, &1));
         stage(&space, "file", "other file", |it| world.by_id.insert(it, &4000, &rand::random()).map(drop));
-        stage(&space, "log", "other log", |it| world.by_time.insert(it, &4000, &rand::random()).map(drop));
+        stage(&space, "log", "other\u{9b}\x1b log", |it| {
+            world.by_time.insert(it, &4000, &rand::random()).map(drop)
+        });
         seen = report(cluster.folder(), "--cluster reader.toml --search 1m");
         let has_winner = |section: &Value| section["causes"][0]["winners"][0].is_object();
         expected.iter().all(|it| section_of(&seen, it.0).is_some_and(has_winner))
