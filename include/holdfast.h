@@ -213,8 +213,11 @@ hf_status hf_outcome(hf_space *space, hf_section_id id);
  * again at each try. Whoever means that uses hf_begin. */
 hf_status hf_run(hf_space *space, unsigned flags,
                  hf_status (*body)(hf_section *section, void *arg), void *arg);
+/* Earlier standards have no such macros. To declare either function yourself, write its name in parentheses. */
+#if (defined __STDC_VERSION__ && __STDC_VERSION__ >= 199901L) || (defined __cplusplus && __cplusplus >= 201103L)
 #define hf_begin(space, ...) hf_begin(HF_AT(space, __FILE__, __LINE__), __VA_ARGS__)
 #define hf_run(space, ...) hf_run(HF_AT(space, __FILE__, __LINE__), __VA_ARGS__)
+#endif
 /* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
  * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);

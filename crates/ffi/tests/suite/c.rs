@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use holdfast_known::known_issue;
 use holdfast_testbed::Cluster;
 
-use crate::tools::{Running, compile, in_repository, program, run, shell};
+use crate::tools::{Running, compile, in_repository, program, run, shell, succeed};
 
 fn compile_c(cluster: &Cluster, name: &str) -> PathBuf {
     compile(cluster, "gcc -O1 -Wextra", &program(&format!("c/{name}.c")), "holdfast")
@@ -21,6 +22,15 @@ fn sections() {
     let cluster = cluster_with_space(8 << 30);
     run(&cluster, &compile_c(&cluster, "sections"), &[]);
     run(&cluster, &compile_c(&cluster, "run"), &[]);
+}
+
+#[test]
+fn the_header_compiles_under_the_oldest_standards() {
+    for (compiler, language) in [("gcc", "-std=c89 -xc"), ("g++", "-std=c++98 -xc++")] {
+        let mut command = Command::new(compiler);
+        command.args(language.split(' ')).args(["-pedantic-errors", "-fsyntax-only"]);
+        succeed(command.arg(in_repository("include/holdfast.h")));
+    }
 }
 
 #[test]
