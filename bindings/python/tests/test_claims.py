@@ -4,6 +4,8 @@ import contextlib
 import random
 
 import pytest
+from conftest import wait_until
+from victim import kill_after
 
 import holdfast
 from holdfast import Cell, Ptr, Queue, i64
@@ -32,13 +34,25 @@ def test_a_claimed_job_is_completed_once(space, name):
     assert space.run(lambda section: (jobs(section).entries(), jobs(section).claimed())) == ([], [])
 
 
-def test_random_operations_agree_with_a_model(space, name):
+def hold_two_jobs_and_cycle_another(space, nth, name):
+    claim = space.run(lambda section: section.root(name, Queue[i64]).claim())
+    if claim and nth >= 2:
+        space.run(lambda section: section.root(name, Queue[i64]).release(claim))
+
+
+def test_random_operations_agree_with_a_model(cluster, space, name):
     def jobs(section):
         return section.root_or_create(name, Queue[i64], lambda: section.create(Queue[i64]))
 
     rng = random.Random(1)
     waiting, held, claims = set(), set(), []
-    for job in rng.sample(range(1000), 200):
+    for step, job in enumerate(rng.sample(range(1000), 200)):
+        if step == 100:
+            for extra in range(1000, 1003):
+                space.run(lambda section, extra=extra: jobs(section).push(extra, extra))
+                waiting.add(extra)
+            kill_after(cluster, rng.randrange(3, 12), hold_two_jobs_and_cycle_another, name)
+            wait_until(lambda: len(space.run(lambda section: jobs(section).claimed())) == len(held))
         kind = rng.choice(["push", "claim", "claim", "complete", "release", "validate"])
         if kind == "push" or (not claims and kind != "claim"):
             space.run(lambda section, job=job: jobs(section).push(job, job))

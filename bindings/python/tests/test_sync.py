@@ -5,6 +5,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from victim import kill_after
 
 import holdfast
 from holdfast import Barrier, Lock, Struct, i64
@@ -64,11 +65,32 @@ def test_a_barrier_keeps_its_members_in_step_until_one_leaves(space, plan):
         space.run(lambda section: section.create(Barrier))
 
 
-def test_a_lock_and_a_barrier_agree_with_a_model(space, plan):
+def take_the_lock_and_join(space, nth, name):
+    token = space.run(lambda section: section.root(name, Plan).lock.acquire())
+    assert (token is not None) == (nth == 0)
+    if nth == 0:
+        assert space.run(lambda section: section.root(name, Plan).barrier.join())
+
+
+def test_a_lock_and_a_barrier_agree_with_a_model(cluster, space, name, plan):
+    def join(count):
+        return [space.run(lambda section: plan(section).barrier.join()) for _ in range(count)]
+
     rng = random.Random(1)
-    members = [space.run(lambda section: plan(section).barrier.join()) for _ in range(3)]
+    members = join(3)
     tokens, is_held, open_round, arrived = [], False, 0, set()
-    for _ in range(100):
+    for step in range(100):
+        if step == 50:
+            if is_held:
+                space.run(lambda section, token=tokens[-1]: plan(section).lock.release(token))
+            space.run(lambda section, member=members[2]: plan(section).barrier.leave(member))
+            survivor, _ = join(2)
+            kill_after(cluster, rng.randrange(2, 12), take_the_lock_and_join, name)
+            with pytest.raises(holdfast.Lapsed):
+                space.run(lambda section, member=survivor: plan(section).barrier.wait(member, 0, 60))
+            tokens.append(space.run(lambda section: plan(section).lock.acquire(wait=60)))
+            assert tokens[-1]
+            members, is_held, open_round, arrived = join(3), True, 0, set()
         if not tokens or rng.random() < 0.5:
             token = space.run(lambda section: plan(section).lock.acquire())
             assert (token is None) == is_held
@@ -82,9 +104,9 @@ def test_a_lock_and_a_barrier_agree_with_a_model(space, plan):
             is_held = is_held and not is_valid
         nth, at = rng.randrange(3), open_round
         if nth not in arrived:
-            space.run(lambda section, nth=nth, at=at: plan(section).barrier.arrive(members[nth], at))
+            space.run(lambda section, member=members[nth], at=at: plan(section).barrier.arrive(member, at))
             arrived.add(nth)
-        has_passed = space.run(lambda section, nth=nth, at=at: plan(section).barrier.wait(members[nth], at, 0))
+        has_passed = space.run(lambda section, member=members[nth], at=at: plan(section).barrier.wait(member, at, 0))
         assert has_passed == (len(arrived) == 3)
         if has_passed:
             open_round, arrived = open_round + 1, set()

@@ -102,6 +102,12 @@ fn cpps_claims_locks_and_barriers_agree_with_models() {
 }
 
 #[test]
+fn cs_claims_locks_and_barriers_agree_with_a_model() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile(&cluster, "gcc -O2 -Wextra -pedantic", &program("c/claims.c"), "holdfast"), &[]);
+}
+
+#[test]
 fn c_has_an_ordered_map() {
     let cluster = Cluster::start(1, 2);
     run(

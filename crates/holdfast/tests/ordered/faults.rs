@@ -12,13 +12,13 @@ use holdfast::collections::Array;
 
 use crate::*;
 
-const CLUSTER_FILE: &str = "ORDERED_CLUSTER_FILE";
+pub const CLUSTER_FILE: &str = "ORDERED_CLUSTER_FILE";
 const TEST: &str = "faults::every_snapshot_agrees_with_a_model_while_writers_and_nodes_are_killed_and_paused";
 const LANES: u64 = 16;
 const WRITERS: usize = 3;
 const THREADS: usize = 4;
 const FAULTS: usize = 30;
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Few fit in a node, so splits and merges are frequent at every height.
 type Key = [u64; 60];
@@ -66,18 +66,20 @@ fn write_for_ever(space: &Space, book: Book, mut rng: StdRng) -> Result<()> {
     }
 }
 
-struct Writer(Child);
+pub struct Writer(Child);
 
 impl Writer {
-    fn start(cluster: &Cluster) -> Writer {
+    /// Runs that test again, as the writer with this number.
+    pub fn start(cluster: &Cluster, test: &str, nth: u64) -> Writer {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(["--exact", TEST, "--nocapture"]).env(CLUSTER_FILE, cluster.cluster_file());
+        command.args(["--exact", test, "--nocapture"]).env(CLUSTER_FILE, cluster.cluster_file());
+        command.env("ORDERED_WRITER", nth.to_string());
         // SAFETY: it only makes a system call.
         unsafe { command.pre_exec(|| Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))) };
         Writer(command.stdout(Stdio::null()).spawn().unwrap())
     }
 
-    fn signal(&mut self, signal: i32) {
+    pub fn signal(&mut self, signal: i32) {
         assert!(self.0.try_wait().unwrap().is_none(), "a writer has failed");
         // SAFETY: it is this process's child, and has not been waited for.
         unsafe { libc::kill(self.0.id() as i32, signal) };
@@ -138,7 +140,7 @@ fn every_snapshot_agrees_with_a_model_while_writers_and_nodes_are_killed_and_pau
     let book = open_book(&space);
     let mut not_the_maps = allocated(&space);
     not_the_maps.remove(&book.map.addr());
-    let mut writers = Vec::from_iter((0..WRITERS).map(|_| Writer::start(&cluster)));
+    let mut writers = Vec::from_iter((0..WRITERS).map(|_| Writer::start(&cluster, TEST, 0)));
     let (mut model, mut rng) = (Model::default(), StdRng::seed_from_u64(1));
     for _ in 0..FAULTS {
         let (began, made) = (Instant::now(), model.check(&space, book));
@@ -165,7 +167,7 @@ fn every_snapshot_agrees_with_a_model_while_writers_and_nodes_are_killed_and_pau
                 thread::sleep(pause);
                 writers[victim as usize].signal(libc::SIGCONT);
             }
-            _ => writers[victim as usize] = Writer::start(&cluster),
+            _ => writers[victim as usize] = Writer::start(&cluster, TEST, 0),
         }
     }
     writers.iter_mut().for_each(|writer| writer.signal(libc::SIGKILL));

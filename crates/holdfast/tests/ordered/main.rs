@@ -1,6 +1,7 @@
 //! The ordered map, on a real cluster: against a `BTreeMap`, beside other sections, and through faults.
 
 mod faults;
+mod fights;
 mod tools;
 mod wide;
 

@@ -81,3 +81,41 @@ fn a_leaf_that_is_fought_over_widens_and_agrees_with_a_model() {
     run(&space, |section| map.destroy(section));
     assert_eq!(allocated(&space), before);
 }
+
+#[test]
+fn a_full_space_refuses_inserts_into_a_wide_leaf_and_lets_it_be_emptied() {
+    let cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 32 << 20);
+    let spaces = [attach(&cluster), attach(&cluster)];
+    let space = &spaces[0];
+    for from_the_top in [true, false] {
+        let before = allocated(space);
+        let (map, mut model) = (run(space, OrderedMap::create), Model::new());
+        let narrow = largest_node(space);
+        while largest_node(space) < narrow * 16 {
+            (0..4).for_each(|_| fight(&spaces, map, &mut model));
+        }
+        let mut ballast = Vec::new();
+        for len in [1 << 20, 64 << 10, 4 << 10] {
+            ballast.extend(std::iter::from_fn(|| space.run(|section| section.alloc(len, Addr::NULL)).ok()));
+        }
+        let refusal = (model.last_key_value().unwrap().0 + 1..).try_for_each(|key| {
+            space
+                .run(|section| map.insert(section, &key, &[1; WORDS]))
+                .map(|_| _ = model.insert(key, [1; WORDS]))
+        });
+        assert!(matches!(refusal, Err(Error::NoSpace(_))), "{refusal:?}");
+        assert!(run(space, |section| map.entries(section)).into_iter().eq(model.clone()));
+        while let Some((key, value)) = if from_the_top { model.pop_last() } else { model.pop_first() } {
+            assert_eq!(
+                space.run(|section| map.remove(section, &key)),
+                Ok(Some(value)),
+                "{} are left",
+                model.len()
+            );
+        }
+        assert_eq!(run(space, |section| map.allocations(section)), [map.addr()]);
+        run(space, |section| ballast.iter().try_for_each(|&block| section.free(block)));
+        run(space, |section| map.destroy(section));
+        assert_eq!(allocated(space), before);
+    }
+}

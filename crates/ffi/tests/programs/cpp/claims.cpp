@@ -1,11 +1,11 @@
-// Claims, a lock and a barrier against local models, on seeded random operations. Each operation is one function of the C interface.
+// Claims, a lock and a barrier against local models, on seeded random operations with kills. Each operation is one function of the C interface.
 #include <holdfast/collections.hpp>
 #include <holdfast/plain.hpp>
 #include <holdfast/sync.hpp>
 #include <random>
 #include <set>
 
-#include "check.hpp"
+#include "victim.hpp"
 
 namespace plain = holdfast::plain;
 using namespace std::chrono_literals;
@@ -28,6 +28,21 @@ static void claims_agree_with_a_model() {
   std::vector<holdfast::Claim<std::uint64_t>> claims;
   std::set<std::size_t> held;
   for (int step = 0; step < 300; ++step) {
+    if (step == 150) {
+      // A program dies with a job, while it claims and releases another. They come back, and this one's claims stay.
+      plain::atomically([=] { jobs.push(0, 0); });
+      waiting.insert(0);
+      auto *left = static_cast<holdfast::Claim<std::uint64_t> *>(shared_with_victim(sizeof claims[0]));
+      kill_after(2 + random() % 10, [=](long nth) {
+        const auto claim = plain::atomically([=] { return jobs.claim(); });
+        if (nth == 0) *left = claim.value();
+        if (nth > 0 && claim) plain::atomically([=] { jobs.release(*claim); });
+      });
+      const auto is_back = [=, count = held.size()] { return jobs.claimed().size() == count; };
+      for (int waits = 0; !plain::atomically(is_back); usleep(50'000)) CHECK(++waits < 1200);
+      CHECK(lapses([=, claim = *left] { jobs.complete(claim); }));
+      claims.push_back(*left);
+    }
     const unsigned kind = random() % 6;
     if (kind == 0) {
       const std::uint64_t job = random() % 100;
@@ -60,12 +75,30 @@ static void a_lock_and_a_barrier_agree_with_a_model() {
   const auto acquire = [=] { return plain::atomically([=] { return lock.acquire(); }); };
   const auto join = [=] { return plain::atomically([=] { return barrier.join(); }).value(); };
   std::vector tokens{acquire().value()};
-  const std::array members{join(), join(), join()};
+  std::array members{join(), join(), join()};
   std::mt19937 random(1);
   std::set<unsigned> arrived;
   std::uint64_t round = 0;
   bool is_held = true;
   for (int step = 0; step < 150; ++step) {
+    if (step == 75) {
+      // A program dies with the lock, as the third member.
+      CHECK(round > 5);
+      if (is_held) plain::atomically([=, token = tokens.back()] { lock.release(token); });
+      plain::atomically([=] { barrier.leave(members[2]); });
+      const std::array survivors{join(), join()};
+      auto *left = static_cast<holdfast::Lock::Token *>(shared_with_victim(sizeof tokens[0]));
+      kill_after(2 + random() % 10, [=](long nth) {
+        if (nth == 0) *left = acquire().value(), join();
+        plain::atomically([=, token = *left] { lock.validate(token); });
+      });
+      CHECK(lapses([=] { barrier.wait(survivors[0], 0, 1min); }));
+      tokens.push_back(*left);
+      tokens.push_back(plain::atomically([=] { return lock.acquire(1min); }).value());
+      CHECK(lapses([=, token = *left] { lock.validate(token); }));
+      members = {join(), join(), join()};
+      is_held = true, round = 0, arrived.clear();
+    }
     if (random() % 2) {
       const auto token = acquire();
       CHECK(token.has_value() == !is_held);
@@ -83,7 +116,7 @@ static void a_lock_and_a_barrier_agree_with_a_model() {
     CHECK(plain::atomically([=] { return barrier.wait(member, round, 0s); }) == (arrived.size() == 3));
     if (arrived.size() == 3) arrived.clear(), ++round;
   }
-  CHECK(round > 10 && tokens.size() > 10);
+  CHECK(round > 5 && tokens.size() > 10);
 }
 
 MAIN(CASE(claims_agree_with_a_model), CASE(a_lock_and_a_barrier_agree_with_a_model))

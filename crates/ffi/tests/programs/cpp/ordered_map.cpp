@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "check.hpp"
+#include "victim.hpp"
 
 namespace plain = holdfast::plain;
 using holdfast::OrderedMap;
@@ -65,6 +65,75 @@ static void plain_sections_agree_with_a_model() {
   CHECK(live_blocks() == before);
 }
 
+namespace older {
+struct Truck {
+  long miles;
+  holdfast::Spare<8> spare;
+};
+}  // namespace older
+namespace newer {
+struct Truck {
+  long miles, litres;
+  bool operator==(const Truck &) const = default;
+};
+}  // namespace newer
+
+template <class Truck>
+struct Fleet {
+  OrderedMap<long, Truck> trucks = trucks.create();
+  long steps = 0;
+};
+
+// A step follows from its number, and has ten of these: a truck drives from one key to the other, if it is there. Most keys ascend.
+static std::pair<long, long> move_of(long step, int nth) {
+  std::minstd_rand random(step * 10 + nth + 1);
+  random.discard(2);
+  const long from = step * 40 - random() % 400;
+  return {from, random() % 4 ? step * 40 + nth : -step * 40 - nth};
+}
+
+template <class Truck>
+static void drive() {
+  auto *fleet = plain::atomically([] { return plain::root<Fleet<Truck>>("fleet"); });
+  plain::atomically([=] {
+    const long step = fleet->steps++;
+    for (int nth = 0; nth < 10; ++nth) {
+      const auto [from, to] = move_of(step, nth);
+      Truck truck = fleet->trucks.remove(from).value_or(Truck{});
+      ++truck.miles;
+      if constexpr (requires { truck.litres; }) truck.litres += step;
+      fleet->trucks.insert(to, truck);
+    }
+  });
+}
+
+static void old_and_new_builds_that_are_killed_agree_with_a_model() {
+  using Newer = Fleet<newer::Truck>;
+  plain::use(ours());
+  plain::root_or_create<Fleet<older::Truck>>("fleet");
+  plain::atomically([] { plain::record_layout<Newer>("fleet"); });
+  Newer *fleet = plain::atomically([] { return plain::root<Newer>("fleet"); });
+  std::map<long, newer::Truck> model;
+  std::mt19937 random(1);
+  long step = 0;
+  for (const bool is_new : {true, false, true}) {
+    const long confirmed = step + kill_after(30 + random() % 30, [=](long) { is_new ? drive<newer::Truck>() : drive<older::Truck>(); });
+    // This write settles the victim's last step, and skips one.
+    const auto [made, found] = plain::atomically([=] { return std::pair(fleet->steps++, fleet->trucks.entries()); });
+    CHECK(made == confirmed || made == confirmed + 1);
+    for (; step < made; ++step) {
+      for (int nth = 0; nth < 10; ++nth) {
+        const auto [from, to] = move_of(step, nth);
+        const newer::Truck truck = model[from];
+        model.erase(from);
+        model[to] = {truck.miles + 1, truck.litres + (is_new ? step : 0)};
+      }
+    }
+    CHECK(found == decltype(found)(model.begin(), model.end()));
+    ++step;
+  }
+}
+
 struct Journal {
   OrderedMap<long, long> entries = entries.create();
 };
@@ -86,4 +155,5 @@ static void calls_append_each_key_once() {
   CHECK(entries.size() == 1600 && entries.back().first == 1599);
 }
 
-MAIN(CASE(it_reads_what_rust_wrote), CASE(plain_sections_agree_with_a_model), CASE(calls_append_each_key_once))
+MAIN(CASE(it_reads_what_rust_wrote), CASE(plain_sections_agree_with_a_model), CASE(calls_append_each_key_once),
+     CASE(old_and_new_builds_that_are_killed_agree_with_a_model))
