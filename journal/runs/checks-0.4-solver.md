@@ -21,6 +21,7 @@ Nothing was lost, wrong or leaked.
 | run | entries | faults | widest leaf |
 |---|---|---|---|
 | `ordered::fights` with seeds 1 to 3 and `ORDERED_FAULTS=32`: 36 threads in three programs, each with a model. Ascending, descending and bulk inserts, removals from both ends, and scans both ways | 200 bytes | 48 kills and 12 pauses of programs, 24 kills of a node, and 12 of all nodes, each just after a wide leaf was seen | 16 times |
+| The same with seed 4, `ORDERED_CALM=400`, and 96 threads | 1,032 bytes | 24 such faults | 64 times, at 17 of them |
 | C++, 200 threads, one insert in 20 undone by a throw | 16 bytes; 174,253 | | 16 times |
 | The same from 64 threads | 2,048 bytes; 20,099 | one node killed | 64 times, or 4.25 MiB |
 | Both sizes, with half of the inserts as calls | 15,645 and 6,479 | | 64 times, for the large |
