@@ -19,6 +19,6 @@ Creating a root is not checked. There nothing tells a new field from a migration
 
 **Cost.** Both moments list the roots. The second comes once for each attachment and layout, and only in a build that is out of date. Structs count as one if they have the same size and name, so two builds that also rename the struct, each in its own way, are not compared.
 
-The first fix compared only a field's name, place and outermost kind, so `[u64; 3]` passed for `[f64; 3]`, and any pointer for any other. Now the types are compared as a root's are. A field is still [forgotten with its root](spare-bytes-outlive-their-root.md).
+The first fix compared only a field's name, place and outermost kind, so `[u64; 3]` passed for `[f64; 3]`, and any pointer for any other. Now the types are compared as a root's are. A field also [outlives its root](spare-bytes-outlive-their-root.md).
 
 **Tests.** `spare_bytes_have_one_meaning_under_all_roots` and `new_fields_of_one_name_have_one_type_under_all_roots`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).

@@ -1,20 +1,21 @@
 ---
-status: open
-kind: wrong
-summary: A new field reads another build's value, and not zero. It takes a field in the same spare bytes that only one root recorded, an old build that moved objects from there to another root, and the removal of the first root.
-workaround: Call `record_layout` for every root that leads to the struct, also for those that old builds create later, before you remove one.
-tests: [`a_field_keeps_its_meaning_when_its_root_is_gone`](../../crates/holdfast/tests/new_fields.rs)
+status: fixed
 ---
-# spare-bytes-outlive-their-root: a field is forgotten with its root
+# spare-bytes-outlive-their-root: a field was forgotten with its root
 
-**How it shows.** One build records `cost` at the root `shop`. An old build copies a job from there to a new root, `archive`, and removes `shop`. A third build records `price` at `archive`, in the same bytes, and reads the cost as a price.
+**How it showed.** One build records `cost` at the root `shop`. An old build copies a job from there to a new root, `archive`, and removes `shop`. A third build records `price` at `archive`, in the same bytes, and read the cost as a price.
 
-**Cause.** Only roots keep the record of a field, and [the check across roots](spare-bytes-named-twice.md) sees those that are set.
+**Cause.** Only roots kept the record of a field, and [the check across roots](spare-bytes-named-twice.md) saw those that were set.
 
-**Why it is open.** No option was built.
-
-| option | drawback |
+| option | verdict |
 |---|---|
 | A root that is set or recorded shares its new fields with all others. | It misses a root that the new build creates. It must also guess whether a struct of the same name is a migration. |
 | A root that is removed hands its fields on. | Every removal of a typed root would read all roots, in programs with no spare bytes too. A layout does not show which of its fields were spare. |
-| The space keeps a record for each struct, apart from the roots. | This is complete. It is new stored state, for backups too, and needs a way to forget a struct. |
+| The space keeps a record for each struct, apart from the roots. | New stored state, for backups too. It cannot tell that the fields of a root which the new build creates are new. |
+| A layout that a root gives up stays, under a root with no address. | Chosen. The check across roots finds it unchanged, backups carry it, and removing that root forgets it. |
+
+A hidden root marks the spaces that have ever stored spare bytes, so others keep nothing. They pay one more lookup when a root gives up its layout.
+
+**What no record can follow.** A program of 0.3.0 frees the layout of a root that it removes. And bytes that a program carries in from a file or another space have no record here.
+
+**Test.** `a_field_keeps_its_meaning_when_its_root_is_gone`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).

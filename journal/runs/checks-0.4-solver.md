@@ -7,7 +7,7 @@ A tester who had written none of them used debug builds, on four cores of a busy
 | what | outcome |
 |---|---|
 | Under different roots, a new field `[u64; 3]` passed for `[f64; 3]` of the same name, and any pointer for any other. | [Fixed](../bugs/spare-bytes-named-twice.md). Its test failed before. |
-| A new field is forgotten when its root is removed, though an old build has carried it to another. | [Open](../bugs/spare-bytes-outlive-their-root.md). |
+| A new field is forgotten when its root is removed, though an old build has carried it to another. | [Fixed](../bugs/spare-bytes-outlive-their-root.md), after this check. |
 | Straight after `freight load`, `conflicts` blamed most losses on the loader, which had ended. | [Fixed](../decisions/debugging-tools.md#the-cause-of-a-conflict). |
 | A writer that waited behind a reader was said to lose 49% to a section that wrote another line of the block. | Fixed: the line's readers count for such a wait. |
 | `conflicts --json` printed a name's DEL and C1 controls as they were. | Fixed. |

@@ -141,25 +141,34 @@ fn new_fields_of_one_name_have_one_type_under_all_roots() {
 
 #[test]
 fn a_field_keeps_its_meaning_when_its_root_is_gone() {
-    let (_cluster, space) = start(1);
-    record::<with_cost::Shop>(&space).unwrap();
-    let job = Ptr::<with_cost::Job>::at(open::<with_cost::Shop>(&space).unwrap().addr());
-    space.run(|section| section.store(job, &with_cost::Job { cost: 7, ..Zeroable::zeroed() })).unwrap();
-    let archive = |section: &mut Section| {
-        let shop = section.root::<first::Shop>("shop")?.unwrap();
-        let job = section.load(shop)?.jobs[0];
-        section.root_or_create("archive", |_| Ok(job))?;
-        section.root_set("shop", holdfast::Addr::NULL)
-    };
-    space.run(archive).unwrap();
-    let price = space.run(|section| {
-        section.record_layout::<with_price::Job>("archive")?;
-        let job = section.root::<with_price::Job>("archive")?.unwrap();
-        section.load(job).map(|job| job.price)
-    });
-    holdfast_known::known_issue("spare-bytes-outlive-their-root", "a cost was read as a price", || {
-        assert_ne!(price, Ok(7), "a cost was read as a price");
-    });
+    /// An old build copies a job of `New`'s, and a program that knows no types removes the root that named its fields.
+    fn archive<New: Plain>() {
+        let (cluster, old) = start(1);
+        let attach = || Space::attach(cluster.cluster_file()).unwrap();
+        attach().run(|section| section.root_or_create("job", |_| Ok(New::zeroed()))).unwrap();
+        let copy = |section: &mut Section| {
+            let job = section.root::<first::Job>("job")?.unwrap();
+            section.root_or_create("archive", |section| section.load(job))
+        };
+        old.run(copy).unwrap();
+        attach().run(|section| section.root_set("job", holdfast::Addr::NULL)).unwrap();
+        assert_eq!(old.run_read_only(|section| section.roots()).unwrap().len(), 2);
+
+        let later = attach();
+        let record = || later.run(|section| section.record_layout::<with_price::Job>("archive"));
+        let words = record().unwrap_err().to_string();
+        assert!(
+            ["same spare bytes", "`cost: u64`", "former root"].iter().all(|it| words.contains(it)),
+            "{words}"
+        );
+        // The guide's way to forget it.
+        let kept = words.split('"').find(|it| it.starts_with("holdfast-fields-")).unwrap();
+        later.run(|section| section.root_set(kept, holdfast::Addr::NULL)).unwrap();
+        record().unwrap();
+    }
+    archive::<with_cost::Job>();
+    // Nothing in this one shows that it once had spare bytes.
+    archive::<with_all::Job>();
 }
 
 /// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.

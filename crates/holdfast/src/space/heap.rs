@@ -282,16 +282,21 @@ impl AsyncSection {
         roots::get(&self.books(), self, name).await
     }
 
-    /// Frees the old value's layout, unless the new one has it too.
+    /// Frees the old value's layout, unless the new one has it too, or the space keeps it.
     pub(crate) async fn replace_root(&mut self, name: &[u8], old: RootValue, new: RootValue) -> Result<()> {
         self.check_may_set_root()?;
         // After a salvage the block may be free already, or hold something else.
         if let Some(layout) = old.layout.filter(|_| old.layout != new.layout)
             && self.read_layout(layout).await?.is_some()
+            && !self.keep_layout(layout).await?
         {
             self.free_block(self.books().offset_of(Addr(layout.addr))).await?;
         }
-        if roots::set(&self.books(), self, name, new).await? {
+        self.put_root(name, new).await
+    }
+
+    pub(crate) async fn put_root(&mut self, name: &[u8], value: RootValue) -> Result<()> {
+        if roots::set(&self.books(), self, name, value).await? {
             return Ok(());
         }
         let error = Error::NoSpace("there are too many roots; keep names in a hash map".into());

@@ -371,6 +371,9 @@ impl AsyncSection {
         if let Some(refusal) = layout.unnamed_beside_spare() {
             return Err(self.fail(Error::Invalid(refusal)));
         }
+        if layout.has_spare() {
+            self.agreements().note_spare();
+        }
         let doubt = layout.doubt();
         if doubt.is_none() {
             self.agreements().insert(hash);
@@ -398,7 +401,10 @@ impl AsyncSection {
             return Ok(());
         }
         let mut compared = FxHashSet::default();
-        for (other, root) in roots::list(&self.books(), self).await? {
+        let mut roots = roots::list(&self.books(), self).await?;
+        // A root that is set makes the clearer message.
+        roots.sort_by_key(|(_, root)| root.addr == 0);
+        for (other, root) in roots {
             let Some(stored) = root.layout.filter(|it| other != name && compared.insert(it.hash)) else {
                 continue;
             };
@@ -408,11 +414,14 @@ impl AsyncSection {
                 continue;
             };
             if let Some(clash) = new_fields.iter().find_map(|field| field.clash_with(&layout)) {
+                let other = String::from_utf8_lossy(&other);
+                let place = match root.addr {
+                    0 => format!("under a former root, whose layout is kept as \"{other}\""),
+                    _ => format!("under the root \"{other}\""),
+                };
                 let error = Error::Invalid(format!(
-                    "under the root \"{}\", {clash} under the root \"{}\": give the new field other bytes. See \
-                     docs/guides/new-fields.md",
-                    String::from_utf8_lossy(name),
-                    String::from_utf8_lossy(&other)
+                    "under the root \"{}\", {clash} {place}: give the new field other bytes. See docs/guides/new-fields.md",
+                    String::from_utf8_lossy(name)
                 ));
                 return Err(self.refuse_by_reads(error).await);
             }
@@ -440,7 +449,9 @@ impl AsyncSection {
 
     async fn store_layout(&mut self, name: &[u8], json: &[u8]) -> Result<StoredLayout> {
         self.check_may_set_root()?;
-        self.parse_layout(json)?;
+        if self.parse_layout(json)?.has_spare() {
+            self.begin_keeping_layouts().await?;
+        }
         let addr = self.alloc(json.len(), self.near_root(name)).await?;
         self.write(addr, json)?;
         Ok(StoredLayout { addr: addr.0, len: json.len() as u64, hash: xxh3_64(json) })
