@@ -186,7 +186,9 @@ fn run_log(
             if !flushed {
                 break;
             }
-            metrics.note_flush(began.elapsed());
+            let took = began.elapsed();
+            log.note_flush_time(took);
+            metrics.note_flush(took);
             std::thread::sleep(period.max(log.period()).saturating_sub(began.elapsed()));
         }
     }

@@ -1,7 +1,7 @@
 //! How the disk is shared out between the log, the checkpoints and a reserve, and when a checkpoint is due.
 //!
 //! A checkpoint rewrites a group's whole data, so a long log is cheaper: it may grow to four times the data,
-//! if that fits and the disk is its own. The reserve has room for one more checkpoint and for the base that names it, so the log can
+//! if that fits. On a shared disk its [length](crate::length) varies. The reserve has room for one more checkpoint and for the base that names it, so the log can
 //! never take the room that is needed to trim it. Nor can the batches that wait for the log: the node is told what is
 //! [left](DiskRoom), and takes on no more.
 //!
@@ -12,17 +12,9 @@ use holdfast_wire::GroupId;
 use holdfast_wire::room::{DiskRoom, Footprint};
 
 use crate::ledger::Ledger;
+use crate::length::{LONG_PERCENT, OVERSHOOT_PERCENT};
 use crate::neighbours::Note;
 
-const LOG_PERCENT_OF_DATA: u64 = 400;
-const SHARED_LOG_PERCENT_OF_DATA: u64 = 200;
-/// Some virtual disks halve their speed once the logs and the data, which are overwritten again and again, take much more than this.
-/// That costs more than the extra checkpoints of shorter logs: see `journal/decisions/short-logs.md`.
-const WRITE_CACHE_BYTES: u64 = 7424 << 20;
-/// With a shorter log than this, the checkpoints would cost more.
-const LEAST_LOG_PERCENT_OF_DATA: u64 = 70;
-/// A shortened log is often over its limit, by up to this much. It keeps those segments, or it would delete them and make new ones in every cycle.
-const OVERSHOOT_PERCENT: u64 = 25;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// However full the disk, the log may have this many of the smallest segments.
@@ -83,7 +75,7 @@ pub(crate) struct Budget {
     pub error_bytes: u64,
     /// The limit that suits the data.
     usual_log_bytes: u64,
-    /// The limit was chosen to fit the write cache.
+    /// The limit is that of a shared disk, and less than a disk of its own would give.
     is_shortened: bool,
     /// The slack that suits this disk's size.
     slack_bytes: u64,
@@ -149,12 +141,14 @@ impl Forecast {
 }
 
 impl Budget {
+    /// `shared_percent`: the log's [length](crate::length) if there are neighbours.
     /// `streaming`: the group whose checkpoint has been asked for, and what it had logged by then.
     pub fn new(
         config: &Config,
         ledger: &Ledger,
         free_bytes: u64,
         neighbours: &[Note],
+        shared_percent: u64,
         streaming: Option<(GroupId, u64)>,
     ) -> Budget {
         let theirs = |part: fn(&Note) -> u64| neighbours.iter().map(part).sum::<u64>();
@@ -168,11 +162,7 @@ impl Budget {
 
         let Forecast { data_bytes, growth_bytes, next_checkpoint_bytes, footprint } =
             Forecast::new(ledger, slack_bytes, streaming);
-        let (usual_percent, short_percent) = match neighbours {
-            [] => (LOG_PERCENT_OF_DATA, None),
-            _ => (SHARED_LOG_PERCENT_OF_DATA, short_log_percent(data_bytes + theirs(|note| note.data_bytes))),
-        };
-        let percent = short_percent.unwrap_or(usual_percent);
+        let percent = if neighbours.is_empty() { LONG_PERCENT } else { shared_percent };
         let usual_log_bytes = data_bytes * percent / 100;
         let following = usual_log_bytes.max(config.least_limit_bytes);
         let wished_log_bytes = config.log_limit_bytes.unwrap_or(following).clamp(1, capacity.max(1));
@@ -206,7 +196,9 @@ impl Budget {
             limit_bytes,
             segment_bytes: segment_bytes - segment_bytes % config.min_segment_bytes,
             usual_log_bytes,
-            is_shortened: short_percent.is_some() && config.log_limit_bytes.is_none(),
+            is_shortened: percent < LONG_PERCENT
+                && config.log_limit_bytes.is_none()
+                && following == usual_log_bytes,
             slack_bytes,
             least_log_bytes,
             note,
@@ -373,13 +365,6 @@ impl Budget {
     }
 }
 
-/// The limit of the logs on a shared disk, in hundredths of the data, if shortening them makes all files fit the write cache.
-fn short_log_percent(data_bytes: u64) -> Option<u64> {
-    let fitting_percent = WRITE_CACHE_BYTES.saturating_sub(data_bytes) * 100 / data_bytes.max(1);
-    let percent = fitting_percent * 100 / (100 + OVERSHOOT_PERCENT);
-    (LEAST_LOG_PERCENT_OF_DATA..SHARED_LOG_PERCENT_OF_DATA).contains(&percent).then_some(percent)
-}
-
 /// What the checkpoint of a group that has a base would take now, as far as is known.
 fn present_bytes(ledger: &Ledger, group: GroupId) -> u64 {
     let said = ledger.demand.groups.get(&group).map(|size| size.now_bytes);
@@ -400,26 +385,25 @@ mod tests {
         let mut ledger = Ledger::default();
         let size = Size { now_bytes: data_mib * MIB / 6, claimed_bytes: data_mib * MIB / 6 };
         ledger.demand.groups.extend((0..6).map(|home| (GroupId::Home(home), size)));
-        let budget = |neighbours: &[Note]| Budget::new(&config, &ledger, 1 << 40, neighbours, None);
+        let budget = |neighbours: &[Note]| Budget::new(&config, &ledger, 1 << 40, neighbours, 100, None);
         (budget(&vec![budget(&[]).note; nodes - 1]), ledger)
     }
 
     #[test]
-    fn neighbours_shorten_their_logs_only_where_that_makes_all_files_fit_the_write_cache() {
-        let limit_mib = |nodes, data_mib| node(nodes, data_mib, Config::default()).0.limit_bytes / MIB;
-        assert_eq!(limit_mib(1, 600), 2400);
-        assert_eq!([300, 600, 900].map(|data_mib| limit_mib(6, data_mib)), [600, 504, 1800]);
+    fn only_neighbours_have_short_logs() {
+        let limit_mib = |nodes| node(nodes, 600, Config::default()).0.limit_bytes / MIB;
+        assert_eq!([1, 6].map(limit_mib), [2400, 600]);
     }
 
     #[test]
     fn only_a_log_that_was_shortened_keeps_segments_beyond_its_limit() {
-        let gives_up = |data_mib, log_limit_bytes, log_mib: u64| {
-            let (budget, mut ledger) = node(6, data_mib, Config { log_limit_bytes, ..Config::default() });
+        let gives_up = |nodes, log_limit_bytes, log_mib: u64| {
+            let (budget, mut ledger) = node(nodes, 600, Config { log_limit_bytes, ..Config::default() });
             ledger.spare.push_back(Segment { number: 0, bytes: log_mib * MIB });
             budget.is_exceeded(&ledger)
         };
-        assert_eq!([630, 631].map(|log_mib| gives_up(600, None, log_mib)), [false, true]);
-        assert!(gives_up(600, Some(504 * MIB), 505));
-        assert!(gives_up(300, None, 601));
+        assert_eq!([750, 751].map(|log_mib| gives_up(6, None, log_mib)), [false, true]);
+        assert!(gives_up(6, Some(600 * MIB), 601));
+        assert!(gives_up(1, None, 2401));
     }
 }

@@ -16,7 +16,8 @@ use crate::catalogue::Place;
 use crate::end::Recorder;
 use crate::error::{Doing, Error, Result, unless_full};
 use crate::gauge::Gauge;
-use crate::ledger::{Ledger, SPARE_SEGMENTS, Segment, SharedLedger, Waiting};
+use crate::ledger::{Ledger, SPARE_SEGMENTS, Segment, SharedLedger, Usage, Waiting};
+use crate::length::Length;
 use crate::names::{Directory, Name, SegmentNumber};
 use crate::neighbours::Note;
 use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};
@@ -37,6 +38,7 @@ pub struct Keeper {
     first_own_segment: SegmentNumber,
     low: bool,
     gauge: Gauge,
+    length: Length,
     asked: Option<Request>,
     /// The room that a write waits for, and the head segment when it began to.
     wanted: Option<(u64, SegmentNumber)>,
@@ -84,6 +86,7 @@ impl Keeper {
             first_own_segment,
             low: false,
             gauge: Gauge::default(),
+            length: Length::default(),
             asked: None,
             wanted: None,
             compacted: BTreeMap::new(),
@@ -109,7 +112,8 @@ impl Keeper {
             let mut ledger = shared.lock();
             let streaming =
                 self.asked.as_ref().filter(|it| !it.is_met(&ledger)).map(|it| (it.group, it.logged_bytes));
-            let budget = Budget::new(&self.config, &ledger, free_bytes, &self.sharing.notes, streaming);
+            let (notes, percent) = (&self.sharing.notes, self.length.percent());
+            let budget = Budget::new(&self.config, &ledger, free_bytes, notes, percent, streaming);
             if !std::mem::replace(&mut self.takes_turns, budget.takes_turns) && budget.takes_turns {
                 // The notes may be old, and from now on that matters.
                 continue;
@@ -121,7 +125,16 @@ impl Keeper {
                 let events = self.review(&mut ledger, &budget, now);
                 let urgency = if self.sharing.awaits_turn() { budget.urgency(&ledger) } else { 0 };
                 let rank = self.directory.disk.neighbours().map_or(0, |it| it.rank);
-                let note = Note { urgency, rank, is_trimming: self.is_trimming(&ledger, now), ..budget.note };
+                let usage = Usage { log_bytes: ledger.log_bytes(), ..ledger.usage };
+                self.length.review(usage, budget.note.data_bytes, &self.sharing.notes, now);
+                let note = Note {
+                    urgency,
+                    rank,
+                    is_trimming: self.is_trimming(&ledger, now),
+                    has_outgrown_disk: self.length.has_outgrown_disk(now),
+                    written_kib_per_s: self.length.written_kib_per_s,
+                    ..budget.note
+                };
                 ledger.note = note;
                 drop(ledger);
                 self.directory.disk.neighbours().inspect(|neighbours| neighbours.post(note));

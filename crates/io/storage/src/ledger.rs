@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use holdfast_wire::disk::FileId;
 use holdfast_wire::room::{Demand, DiskRoom};
@@ -177,6 +178,9 @@ impl Ledger {
 pub struct Usage {
     /// How many times the log was made durable. One flush serves all the batches that were waiting.
     pub flushes: u64,
+    /// The time that they took, as far as the log [was told](crate::Log::note_flush_time).
+    #[serde(skip)]
+    pub flushing: Duration,
     /// Headers and padding included.
     pub log_written_bytes: u64,
     /// The part of that which only fills frames up to whole blocks.

@@ -45,13 +45,16 @@ pub(crate) struct Note {
     pub rank: u64,
     /// It has a checkpoint under way, or room that one has freed may not be back yet.
     pub is_trimming: bool,
+    /// For the [length](crate::length) of the logs. The notes of release 0.3.0 have zeros here.
+    pub has_outgrown_disk: bool,
+    pub written_kib_per_s: u32,
 }
 
 impl Note {
     fn encode(self) -> [u8; FILE_BYTES] {
         let mut bytes = [0; FILE_BYTES];
         let (checksum, body) = bytes.split_at_mut(8);
-        postcard::to_slice(&self, body).expect("eleven numbers fit");
+        postcard::to_slice(&self, body).expect("every note fits");
         checksum.copy_from_slice(&xxh3_64(body).to_le_bytes());
         bytes
     }
