@@ -3,7 +3,7 @@
 use super::handle::{Handle, Kind, invalid};
 use crate::heap::books::PAGE;
 use crate::space::witnesses::{Proof, Witness};
-use crate::{Addr, AsyncSection, Result};
+use crate::{Addr, AsyncSection, Error, Result};
 
 /// Beside a longer read, a round trip for the witness alone hardly counts.
 const MAX_SHARED_READ_BYTES: usize = 1 << 20;
@@ -19,10 +19,14 @@ pub fn locate(array: &Handle, element_bytes: usize, start: u64, count: u64) -> R
     array.expect(Kind::Array)?;
     array.expect_sizes(0, element_bytes)?;
     if start > array.count || count > array.count - start {
-        let len = array.count;
-        return Err(invalid(format!("{count} elements from index {start} lie outside an array of {len}")));
+        return Err(lie_outside(start, count, array.count));
     }
     Ok(array.unit(start, element_bytes))
+}
+
+#[cold]
+fn lie_outside(start: u64, count: u64, len: u64) -> Error {
+    invalid(format!("{count} elements from index {start} lie outside an array of {len}"))
 }
 
 /// Fails if the array was destroyed. A try that uses many arrays may fail later instead, but before it is believed.

@@ -142,6 +142,7 @@ impl Handle {
     }
 
     /// The `index`th of its first units. A damaged handle gives a wild address, which the section refuses.
+    #[inline]
     pub(super) fn unit(&self, index: u64, unit_bytes: usize) -> Addr {
         Addr(self.addr.wrapping_add(index.wrapping_mul(unit_bytes as u64)))
     }

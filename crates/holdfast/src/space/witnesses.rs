@@ -82,12 +82,12 @@ pub(crate) fn was_destroyed(addr: Addr) -> Error {
 impl AsyncSection {
     /// Whether the witness needs no more asking. False says nothing.
     #[inline]
-    pub(crate) fn has_heard(&self, witness: Witness) -> bool {
+    pub(crate) fn has_heard(&mut self, witness: Witness) -> bool {
         self.heap.witnesses.recent.contains(&Some(witness)) || self.holds_on_pinned_page(witness)
     }
 
     /// So a read-only try that goes round many arrays needs no future for each element.
-    fn holds_on_pinned_page(&self, witness: Witness) -> bool {
+    fn holds_on_pinned_page(&mut self, witness: Witness) -> bool {
         let Some((offset, len)) = self.range_of(witness) else { return false };
         let mut word = [0; 8];
         let holds = |word: [u8; 8]| match witness.proof {
@@ -96,7 +96,11 @@ impl AsyncSection {
                 Era::of(&word) == Some(Era::Old) && books::block_len(&word) >= Some(len)
             }
         };
-        self.attempt.read_pinned(offset, &mut word[..len]) && holds(word)
+        let has_held = self.attempt.read_pinned(offset, &mut word[..len]) && holds(word);
+        if has_held {
+            self.heap.witnesses.note(witness);
+        }
+        has_held
     }
 
     /// Fails if the collection was destroyed.
