@@ -105,7 +105,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [light-load](decisions/light-load.md): why a thousand nodes on one machine collapsed under a load that was light for each
 - [quiet](decisions/quiet.md): what an idle node costs, and starting a thousand on one machine
 - [timeline](decisions/timeline.md): where a section's time goes, and a disk that slows down
-- [short-logs](decisions/short-logs.md): files that fit a disk's write cache, and segments that came and went
+- [short-logs](decisions/short-logs.md): a log whose length follows the disk, and the designs that would write less
 - [wake-ups](decisions/wake-ups.md): a section's system calls beside the yardstick's, and a flush each millisecond
 - [transport](decisions/transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [interrupt-core](decisions/interrupt-core.md): the core that busy threads must leave to the disk

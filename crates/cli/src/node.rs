@@ -73,7 +73,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory_budget: Option<u64>,
     /// The size that the log stays near. A longer log means fewer checkpoints and a slower start
-    /// [default: four times the data (twice on a shared disk) and at least 256MiB, as far as the disk has room]
+    /// [default: four times the data (one to four on a shared disk) and at least 256MiB, as far as the disk has room]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_limit: Option<u64>,
     // Off by default, since the port has no encryption. It shows this node's disk, network and load; neither
