@@ -31,4 +31,5 @@ With the directories on the disk it has not been timed. The whole profiled build
 
 ## Fat LTO
 With a profile of its own it took 11.7 minutes, against 3.8 for thin LTO, side by side. Its only runs had the profile that lacked the nodes, on a noisy host: 38.8, 59.9 and 59.1, against 45.4, 53.6 and 53.4 for thin.
-That decides nothing. To try again: `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 packaging/profiled-build`.
+That decided nothing. With a sound profile, trained on four cores, it made 86.2, 88.9 and 93.8 in memory, in turn with 74.7, 76.2 and 76.8 for thin LTO without one, and 70.4, 79.2 and 77.6 for `3d4daf35`.
+That is 1.17 times, where a profile alone gave 1.15 on another host. Its second build alone took eight minutes, so **thin LTO stays**. The two were not compared directly, since that machine's build fell back to no profile. To try again: `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 packaging/profiled-build`.

@@ -32,7 +32,7 @@ The keeper deleted whatever was over the limit as soon as it was free, and made 
 
 With `--whole-pages` the log overshoots further, and keeping 40% more took the files past the edge: 4.0 against 5.4.
 
-## The rule
+## The first rule, since replaced
 Neighbours' logs and data together get 7.25 GiB. The limit is four fifths of what that leaves for a log, and the last fifth is kept as spares once it has been needed. On BOX the limit is about the size of the data.
 If the limit would be under 0.7 times the data, the files cannot fit anyway, and the log keeps twice the data. A node with a disk of its own is unchanged, and so is `--log-limit`.
 
@@ -67,3 +67,34 @@ A faulty run of 185 s, without a profile and on another host, verified. It made 
 | Shorter prepares and decisions in the log | On paper. About 6% of the bytes, for a new format. |
 
 What limits BOX now is the disk's one queue. A flush takes 2 ms, in five or six requests that each wait behind the other logs and the checkpoints.
+
+## The rule now: the length follows the disk
+The first rule was fitted to one disk, and cost a narrow one a fifth of its rate. [length.rs](../../crates/io/storage/src/length.rs) knows no size. A log is as long as the data while the disk keeps up, and grows towards four times where commits wait for bytes.
+**It does not make small files cheap.** On a quick disk a section still writes 22.7 KB, against 19.2 for `3d4daf35`. And its thresholds, 4 ms and 200 MiB a second, were chosen with these two disks in view.
+
+One quiet host, no profile, one run each. The narrow disk is [a queue in front of a tmpfs](../trials/narrow-disk.c), at 600 MB/s. Cells are the rate, the p99 in ms, and the files in GiB.
+
+| | `3d4daf35` | now | ratio |
+|---|---|---|---|
+| on the disk; 16 s and 40 s | 42.0; 39; 9.6 | 68.5; 17; 7.7 | 1.63 |
+| on the narrow disk; 16 s and 28 s | 33.6; 42; 9.6 | 37.1; 37; 12.6 | 1.10 |
+| in memory, three runs of 4 s | 70.4, 79.2, 77.6 | 74.7, 76.2, 76.8 | 0.98 |
+| `--whole-pages` on the disk, 12 s | 3.3, on another host | 7.5; 209; 7.9 | |
+
+The first rule could make 26 on the narrow disk. On the real one, on another host, it made 65.5 against 41.9.
+
+**The first version of this rule fell into a trap.** It lengthened the log whenever flushes were slow, and its short log was a tenth longer. In one run the rate fell from 56 to 21 after 4 s and stayed there, and `--whole-pages` made 4.5.
+We did not find what began that slow spell. But a longer log keeps files beyond the cache, so the rule now remembers the disk's best speed, and leaves alone a node that writes much. [The switches](../trials/log-switches.patch), for `366d7bf9`, have that first version.
+The way back from a cache that was outgrown has only unit tests.
+
+### Writing less in the same room, on paper
+A section logs 11.2 KB for 8.8 of payload. Padding and end records add under 0.5, so they are not worth a change. Checkpoints write 1.08 times the log over its length.
+
+| design | KB a section, in about 8 GiB | why not |
+|---|---|---|
+| as it is, with a limit of 130 (measured) | 21.4 | |
+| Differences for times and orders in prepares and decisions | 20.4 | A new format for 5%. |
+| Checkpoints of changed lines, 13 between two whole ones | 18.9 | The gain needs skewed writes. Cold pages and salvage would need several files. |
+| A log for each group: on average half of a shared log is dead | 18 | Six writes for each flush, and a new repair. |
+| Neighbours take turns to checkpoint all their groups | 18 | They would have to pass segments to each other, and each burst slows a node that most sections need. |
+| Cleaning the log, with no checkpoints | 16.4 | Replay, repair and cold pages all rest on a checkpoint as of one entry. It is the one to build. |

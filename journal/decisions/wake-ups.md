@@ -61,3 +61,23 @@ An idle log's short wait gained nothing that showed at 1, 32 or 625 threads, in 
 
 ## The other languages
 In memory, one run of 4 s each: Rust 71.0, C 79.4, and C++ 68.2 while the host took two cores. So they have no bottleneck of their own on this job. Python has no `rewrite`, and was not measured.
+
+## Each mechanism switched off again
+All still pay somewhere, so none was deleted. No profile, in slices, by [these switches](../trials/log-switches.patch). Errors are 1 to 3%.
+
+| without | in memory | on the disk | a lone thread | 32 threads | four busy cores, two runs |
+|---|---|---|---|---|---|
+| gathering | −3% | −3% | | | 0%; +3% |
+| an idle log's short wait | +2% | +3% | −18% | −4% | −1%; −3% |
+| a millisecond between flushes | −2% | +2% | | | 0%; −4% |
+| polling | −2% | 0% | −23% | −18% | |
+| the long beat | | | | | −5%; −8% |
+
+The millisecond between flushes is the weakest. Pins without cells lost 10% in memory and 3% on the disk. A new profile of the loops was as flat as before: the kernel 28%, copies 7%, the cipher 7%, and no function of ours 3%.
+
+## Other workloads against `3d4daf35`
+No profile, in turn, one run of 2 to 4 s each, so differences under 6% say little. As ratios, in memory: `--whole-pages` 1.04, `--zipf 0.5` 1.03, `--hot-homes` 0.94, C 0.98, `dispatch` 1.14 and `route` 0.88.
+On the disk: a lone thread 1.23, `counter` 1.04, `heap` 0.96 and `queue` 0.96. C++ made 74.8 beside C's 73.1, and was not run with the older release.
+Python's sections, scans and loads took at most 3% longer, in three runs side by side on one core.
+
+**`route` had really lost.** Each element of an array looked its seal up again in the pinned pages. With the seal remembered, a search takes 1.60 times as long as a local one, against 1.58 for the older release; it had been 1.83 against 1.65. The rate's ratio was then 0.96.
