@@ -3,8 +3,8 @@
 //! Work that the cluster cannot do yet should wait in the program, where it costs nothing. At a node it would lengthen the rounds, hold
 //! locks, be asked for again, and at last make a sound leader look dead.
 //!
-//! So the coordinator measures how long its requests *queue* on the way to each home, and its *window* halves for each step by which the
-//! longest of those queues grows. All who use that home see the same queue, so they come to the same window without a word between them,
+//! So the coordinator measures how long its requests *queue* on the way to each home, and its *window* halves for each step by which
+//! [those queues](Queues::felt) grow. All who use a home see the same queue, so they come to the same window without a word between them,
 //! and twice as many of them make the queue only one step longer. A delay that is no queue, such as a late link's, costs a fixed share of the
 //! window, and does not wear it away.
 
@@ -38,6 +38,8 @@ pub struct Trips {
     read: Option<(Duration, Now)>,
     vote: Option<(Duration, Now)>,
     least: Option<Duration>,
+    /// How many came in about the outage before the last one.
+    votes: f32,
 }
 
 impl Trips {
@@ -62,7 +64,9 @@ impl Trips {
     }
 
     #[inline]
-    pub fn note_vote(&mut self, sent_at: Now, now: Now) {
+    pub fn note_vote(&mut self, sent_at: Now, timers: &Timers, now: Now) {
+        let gap = self.vote.map_or(Duration::ZERO, |(_, at)| now.saturating_sub(at));
+        self.votes = self.votes * (1.0 - gap.div_duration_f32(timers.outage)).max(0.0) + 1.0;
         self.vote = Some((self.measure(sent_at, now), now));
     }
 
@@ -74,10 +78,36 @@ impl Trips {
     }
 
     /// A read may also wait for a lock, and a vote for a disk. Only a queue holds up both.
-    pub fn queueing(&self, timers: &Timers, now: Now) -> Option<Duration> {
+    fn queueing(&self, timers: &Timers, now: Now) -> Option<Duration> {
         let lately = |trip: Option<(Duration, Now)>| Some(trip.filter(|it| now < it.1 + timers.outage)?.0);
         let vote = lately(self.vote)?;
         Some(lately(self.read).map_or(vote, |read| read.min(vote)) - self.least?)
+    }
+}
+
+/// How long requests have lately queued, over all the homes.
+#[derive(Clone, Copy, Default)]
+pub struct Queues {
+    /// At the home where that is worst.
+    pub longest: Duration,
+    /// The mean, if each home counts by how many requests are waiting there. A swamped home that many tries need has most of those,
+    /// and so counts alone. But among hundreds of machines some are always late, and a narrow window would not cure them.
+    pub felt: Duration,
+}
+
+impl Queues {
+    /// None if no home has news.
+    pub fn of<'a>(homes: impl Iterator<Item = &'a Trips>, timers: &Timers, now: Now) -> Option<Queues> {
+        let (mut longest, mut all_waiting, mut sum_s) = (None, f32::MIN_POSITIVE, 0.0);
+        for trips in homes {
+            let Some(queueing) = trips.queueing(timers, now) else { continue };
+            let queueing = queueing.min(timers.stall);
+            let waiting = trips.votes * queueing.as_secs_f32();
+            longest = longest.max(Some(queueing));
+            all_waiting += waiting;
+            sum_s += waiting * queueing.as_secs_f32();
+        }
+        Some(Queues { longest: longest?, felt: Duration::from_secs_f32(sum_s / all_waiting) })
     }
 }
 
@@ -165,13 +195,31 @@ mod tests {
     }
 
     #[test]
+    fn a_late_home_counts_by_the_requests_that_wait_there() {
+        let home = |votes, queueing_ms: u32| {
+            let mut trips = Trips::default();
+            trips.note_vote(Now::ZERO, &timers(), Now::ZERO);
+            (1..votes).for_each(|_| trips.note_vote(Now::ZERO, &timers(), queueing_ms * MS));
+            trips
+        };
+        let felt_ms = |late: Trips, others| {
+            let other = home(2, 5);
+            let homes = std::iter::repeat_n(&other, others).chain([&late]);
+            Queues::of(homes, &timers(), 500 * MS).unwrap().felt.as_millis()
+        };
+        assert!(felt_ms(home(2, 400), 11) > 300);
+        assert!(felt_ms(home(2, 400), 750) < 50);
+        assert!(felt_ms(home(200, 400), 750) > 350);
+    }
+
+    #[test]
     fn neither_a_lock_nor_a_disk_nor_distance_passes_for_a_queue() {
         let queueing = |read_ms, vote_ms| {
             let mut trips = Trips::default();
-            trips.note_vote(Now::ZERO, 80 * MS);
+            trips.note_vote(Now::ZERO, &timers(), 80 * MS);
             trips.note_read(1, false, 100 * MS);
             trips.note_answer(1, (100 + read_ms) * MS);
-            trips.note_vote(100 * MS, (100 + vote_ms) * MS);
+            trips.note_vote(100 * MS, &timers(), (100 + vote_ms) * MS);
             trips.queueing(&timers(), 500 * MS).unwrap().as_millis()
         };
         assert_eq!([queueing(380_u32, 80_u32), queueing(80, 380), queueing(380, 380)], [0, 0, 300]);

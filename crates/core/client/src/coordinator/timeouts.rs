@@ -11,6 +11,8 @@ use holdfast_wire::message::SETTLE_DELAY_STEP;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::Timers;
 
+use super::congestion::Queues;
+
 /// How many commits the moving mean remembers, roughly.
 const COMMITS_IN_MEAN: u32 = 64;
 /// When one machine's stall ends, hundreds of slow commits end together, and say nothing of the next ones. So within each
@@ -26,8 +28,8 @@ pub struct Timeouts {
     alive_for: Duration,
     cap: Duration,
     cap_until: Now,
-    /// At the home where [that](super::congestion) is worst. One home among many hardly shows in the lag.
-    pub queueing: Duration,
+    /// One home among many hardly shows in the lag.
+    pub queues: Queues,
 }
 
 fn alive_for(lag: Duration, timers: &Timers) -> Duration {
@@ -42,7 +44,7 @@ impl Timeouts {
             alive_for: alive_for(Duration::ZERO, &timers),
             cap: Duration::ZERO,
             cap_until: Now::ZERO,
-            queueing: Duration::ZERO,
+            queues: Queues::default(),
         }
     }
 
@@ -97,7 +99,7 @@ impl Timeouts {
     }
 
     pub fn first_resend(&self) -> Duration {
-        self.lags(4, self.timers.failover.max(self.queueing) * 2)
+        self.lags(4, self.timers.failover.max(self.queues.longest) * 2)
     }
 
     /// Long enough for a failover at the slowest, and for finding the new leader.
@@ -112,7 +114,7 @@ impl Timeouts {
 
     /// How long optional questions may keep their caller waiting.
     pub fn for_optional(&self) -> Duration {
-        self.lags(3, self.timers.late_heartbeat() + self.queueing * 2)
+        self.lags(3, self.timers.late_heartbeat() + self.queues.longest * 2)
     }
 
     pub fn ask_for_stamp_again(&self) -> Duration {
@@ -125,16 +127,16 @@ impl Timeouts {
 
     /// A try counts as in flight for this long at most.
     pub fn turn(&self) -> Duration {
-        self.lags(8, self.timers.retry + self.queueing * 4)
+        self.lags(8, self.timers.retry + self.queues.longest * 4)
     }
 
     /// How many [`SETTLE_DELAY_STEP`]s later than `usual` a try is to be settled.
     pub fn steps_before_settling(&self, usual: Duration) -> u8 {
         let extra =
-            (self.lag * 6).max(self.queueing * 3).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
+            (self.lag * 6).max(self.queues.longest * 3).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
         // A home whose own machines are punctual shortens the usual wait in this proportion, unless it is asked for more.
         let shortest = usual.mul_f32(self.timers.failover.div_duration_f32(self.timers.stall));
-        let needs_usual = (self.lag * 4).max(self.queueing * 3) > shortest;
+        let needs_usual = (self.lag * 4).max(self.queues.longest * 3) > shortest;
         (extra.div_duration_f32(SETTLE_DELAY_STEP) as u8).max(needs_usual.into())
     }
 }

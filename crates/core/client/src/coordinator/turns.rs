@@ -67,9 +67,9 @@ impl Turns {
     pub fn adapt_window(&mut self, clock: &Clock) {
         let outlasted = std::mem::take(&mut self.outlasted_turns);
         // While nothing queues, those tries are idle, and the window must not wait for their ends to grow.
-        let idle = if clock.timeouts.queueing < clock.timers().tick { outlasted } else { 0 };
+        let idle = if clock.timeouts.queues.felt < clock.timers().tick { outlasted } else { 0 };
         let ended = std::mem::take(&mut self.ended_tries) + idle;
-        self.window.adapt(ended, self.in_flight, clock.timeouts.queueing, clock.timers());
+        self.window.adapt(ended, self.in_flight, clock.timeouts.queues.felt, clock.timers());
     }
 
     /// The next try whose turn began at least `lapse` ago.
