@@ -40,7 +40,7 @@ pub struct Args {
     /// In place of --machines: the nodes, numbered from 0. Each may use PORT to PORT+3; those with one HOST share a machine
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     nodes: Vec<String>,
-    /// How many homes to spread the pages over [default: at least two a machine, of up to 5GiB each]
+    /// How many homes to spread the pages over [default: at least two a machine, or one above 128 machines, of up to 5GiB each]
     #[arg(long)]
     homes: Option<u32>,
     /// The size of the space, up to 16TiB. Pages that are never written cost nothing, and `holdfast grow` raises it

@@ -16,6 +16,9 @@ const MOST_NODES_PER_MACHINE: u64 = 8;
 const MOST_HOMES_PER_NODE: u64 = 8;
 /// So that a failed machine's work goes to more than one other.
 const LEAST_HOMES_PER_MACHINE: u64 = 2;
+/// Among more, a leader on each is plenty. A further home gets few commits in a period of the timetable, and pays as many packets and
+/// flushes for them. See journal/decisions/thousand.md.
+const MOST_MACHINES_FOR_SEVERAL_HOMES: u64 = 128;
 /// Among so many machines, a second may well fail before the first is mended.
 const MACHINES_FOR_FIVE_REPLICAS: usize = 50;
 
@@ -34,13 +37,18 @@ pub fn nodes_per_machine(machines: usize, replicas: u32, space_bytes: u64) -> u1
     nodes.clamp(1, MOST_NODES_PER_MACHINE) as u16
 }
 
-/// The same number for each node that holds any.
+/// The same number for each node that holds any. Among very many machines, just so many that each of those has a replica.
 pub fn homes(layout: &Layout) -> u32 {
     let (nodes, machines) = (layout.nodes.len() as u64, layout.machine_count() as u64);
     let gateways = if layout.cells > 0 && nodes >= 2 * machines { machines } else { 0 };
     let holders = (nodes - gateways).max(1);
-    let wanted = layout.space_bytes.div_ceil(HOME_BYTES).max(LEAST_HOMES_PER_MACHINE * machines);
-    (wanted.div_ceil(holders).min(MOST_HOMES_PER_NODE) * holders) as u32
+    let for_data = layout.space_bytes.div_ceil(HOME_BYTES);
+    let homes = if layout.cells > 0 && machines > MOST_MACHINES_FOR_SEVERAL_HOMES {
+        for_data.max(holders.div_ceil(layout.replicas.max(1).into())).next_multiple_of(machines)
+    } else {
+        for_data.max(LEAST_HOMES_PER_MACHINE * machines).next_multiple_of(holders)
+    };
+    homes.min(MOST_HOMES_PER_NODE * holders) as u32
 }
 
 /// What the machine with the most data needs once the space is full of small blocks, which have the most metadata.

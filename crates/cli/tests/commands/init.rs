@@ -104,6 +104,8 @@ fn chooses_nodes_and_homes_for_machines_and_a_size() {
         (64, "2TiB", 512, 448, true),
         (64, "16TiB --replicas 5", 512, 3584, false),
         (64, "64GiB", 64, 128, true),
+        (250, "80GiB --nodes-per-machine 4", 1000, 250, true),
+        (250, "2TiB", 750, 500, true),
         (3, "8GiB", 3, 6, false),
         (3, "8GiB --nodes-per-machine 4", 12, 12, false),
         (3, "16TiB", 24, 192, false),
