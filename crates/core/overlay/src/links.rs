@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::receipts::{ECHO_DELAY, Receipts};
 use crate::rounds::Timetable;
+use crate::stragglers::Trips;
 
 /// A message batch is closed once it holds this much. It then leaves with the round, so nothing piles up here.
 const MESSAGE_BATCH_BYTES: usize = 128 << 10;
@@ -52,6 +53,7 @@ struct Link {
     /// Message batches that were closed in this round.
     closed: Vec<Bytes>,
     echo_us: u64,
+    trips: Trips,
     /// Kept only for links that envelopes could go round.
     receipts: Option<Receipts>,
     /// Its step of the timetable, if it is a link of the grid.
@@ -214,6 +216,11 @@ impl Links {
         self.links.get(&peer).filter(|link| link.is_up(now)).map(|link| link.offer)
     }
 
+    /// Its usual round trip, if the link is up.
+    pub fn round_trip(&self, node: NodeId, now: Now) -> Option<Duration> {
+        self.links.get(&Peer::Node(node)).filter(|link| link.is_up(now)).map(|link| link.trips.mean)
+    }
+
     /// Whether a link that is up has more than the benefit of the doubt.
     pub fn has_heard(&self, peer: Peer, now: Now) -> bool {
         self.links.get(&peer).and_then(|link| link.heard_at).is_some_and(|at| now < at + self.silence)
@@ -240,6 +247,7 @@ impl Links {
         let echo = Now::from_micros(message_batch.echo_us);
         if let Some(ago) = message_batch.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
             link.up_until = link.up_until.max((now + silence).saturating_sub(ago));
+            link.trips.note_echo(echo, ago, &timers, now);
             let is_answered = ago < silence && link.awaited.is_some_and(|at| echo >= at);
             link.is_asleep |= may_sleep && link.watched && is_answered;
         }

@@ -224,8 +224,8 @@ impl Router {
             }
             self.in_order_until.retain(|_, until| now < *until);
             self.down_until.retain(|_, until| now < *until);
-            let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
-            self.stragglers.review(self.neighbours.iter().filter_map(lag).collect(), &self.timers, now);
+            let trip = |&node: &NodeId| Some((self.links.round_trip(node, now)?, node));
+            self.stragglers.review(self.neighbours.iter().filter_map(trip).collect(), &self.timers, now);
         }
     }
 
@@ -252,9 +252,15 @@ impl Router {
             (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.shunned), Trouble::Limps),
             (self.links.is_stalled(node), Trouble::Stalled),
             (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
-            (self.stragglers.contains(node), Trouble::Lags),
+            (self.stragglers.contains(node) || self.serves_a_plane(node), Trouble::Lags),
         ];
         troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
+    }
+
+    /// In a cube, a cell's first machine hands out the stamps of dozens of others, and may hold the root too. Every section waits for it.
+    fn serves_a_plane(&self, node: NodeId) -> bool {
+        let is_first = |place| self.grid.cell_of(place) == place;
+        self.grid.dimensions() > 2 && self.grid.place_of(node).is_some_and(is_first)
     }
 
     /// For telling it what this machine can afford, and the cluster's period.
@@ -568,22 +574,26 @@ mod tests {
 
     const LINKED_AT: Now = Now::from_secs(10);
 
+    fn empty_batch() -> MessageBatch {
+        MessageBatch {
+            heard_ms_ago: Some(0),
+            watches: true,
+            sent_at_us: 0,
+            echo_us: 0,
+            wants_echo: false,
+            clock_us: 0,
+            offer: Offer::default(),
+            envelopes: Default::default(),
+        }
+    }
+
     fn linked(down: &[NodeId], offer: impl Fn(NodeId) -> Offer) -> Router {
         let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
         let layout = Layout { cells: 3, ..Layout::new((0..9).map(node).collect(), 9, 3, 1 << 30) };
         let mut router = Router::new(5, &layout, &View::initial(&layout), Now::ZERO).unwrap();
         let now = LINKED_AT;
         for node in [2, 8, 3, 4].into_iter().filter(|node| !down.contains(node)) {
-            let message_batch = MessageBatch {
-                heard_ms_ago: Some(0),
-                watches: true,
-                sent_at_us: 0,
-                echo_us: 0,
-                wants_echo: false,
-                clock_us: 0,
-                offer: offer(node),
-                envelopes: Default::default(),
-            };
+            let message_batch = MessageBatch { offer: offer(node), ..empty_batch() };
             router.hear(Peer::Node(node), &message_batch, now);
         }
         router.tick(now);
@@ -643,10 +653,33 @@ mod tests {
     }
 
     #[test]
-    fn envelopes_go_round_a_corner_that_lags() {
-        assert_eq!(
-            next_towards(1, &[], |it| Offer { lag_us: if it == 2 { 5000 } else { 300 }, ..Offer::default() }),
-            4
-        );
+    fn envelopes_go_round_a_corner_whose_echoes_come_late() {
+        let next_after = |trip_ms: u64, held_ms| {
+            let mut router = linked(&[], |_| Offer::default());
+            let mut now = LINKED_AT;
+            for _ in 0..100 {
+                now += Duration::from_millis(20);
+                for node in [2, 8, 3, 4] {
+                    let (trip_ms, held_ms) = if node == 2 { (trip_ms, held_ms) } else { (2, 0) };
+                    let echo_us = now.as_micros() as u64 - trip_ms * 1000;
+                    let heard = MessageBatch { echo_us, heard_ms_ago: Some(held_ms), ..empty_batch() };
+                    router.hear(Peer::Node(node), &heard, now);
+                }
+                router.tick(now);
+            }
+            router.tick(now);
+            router.next_node(1, &mut Label::new(Address::of(5), None), false, now)
+        };
+        assert_eq!([next_after(3, 0), next_after(20, 0), next_after(20, 18)], [2, 4, 2]);
+    }
+
+    #[test]
+    fn in_a_cube_a_relay_is_a_corner_only_in_need() {
+        let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
+        let layout = Layout { cells: 3, ..Layout::new((0..27).map(node).collect(), 27, 3, 1 << 30) };
+        let mut router = Router::new(9, &layout, &View::initial(&layout), Now::ZERO).unwrap();
+        let mut next = |to| router.next_node(to, &mut Label::new(Address::of(9), None), false, Now::ZERO);
+        // Node 0 is the first corner towards node 3, and node 12 the other.
+        assert_eq!([next(3), next(0)], [12, 0]);
     }
 }

@@ -1,7 +1,7 @@
 //! Which neighbours are too slow to be used as corners.
 //!
-//! A section's envelopes pass some thirty gateways, so nearly every section would wait for the slowest machine. Two corners
-//! lead to each address, and a gateway says in its message batches how long its rounds are. Going round one that lags also takes
+//! A section's envelopes pass some thirty gateways, so nearly every section would wait for the slowest machine. Two or three corners
+//! lead to each address, and the echoes show how long each takes to get to a message batch. Going round one that lags also takes
 //! work off it. Each change of way may reorder a few prepares, whose tries then run again, so changes are kept rare.
 
 use std::collections::BTreeMap;
@@ -11,10 +11,28 @@ use holdfast_wire::ids::NodeId;
 use holdfast_wire::time::Now;
 use holdfast_wire::timers::{CHORE_INTERVAL, Timers};
 
-/// No less than this is worth going round.
-const LEAST_LAG_US: u32 = 500;
-/// A straggler's rounds are this many times as long as the median's.
+/// A straggler's round trips are this many times as long as the median's, and more by a part of what a section would feel.
 const TIMES_MEDIAN: u32 = 2;
+const MARGINS_PER_HARMLESS: u32 = 5;
+const TRIPS_IN_MEAN: u32 = 32;
+
+/// A link's round trips, without the echoes' waits for their step. They include the far end's wait for a core, which its rounds do not.
+#[derive(Debug, Default)]
+pub struct Trips {
+    pub mean: Duration,
+    echoed: Now,
+}
+
+impl Trips {
+    /// The far end had `held` the echo for so long. One that is later than `now` is from before this process restarted.
+    pub fn note_echo(&mut self, echo: Now, held: Duration, timers: &Timers, now: Now) {
+        if self.echoed < echo && echo <= now {
+            self.echoed = echo;
+            let trip = (now - echo).saturating_sub(held).min(timers.stall);
+            self.mean = (self.mean * (TRIPS_IN_MEAN - 1) + trip) / TRIPS_IN_MEAN;
+        }
+    }
+}
 
 /// How long a node's rounds are, each counted by the time that it took, as an envelope meets them.
 #[derive(Debug, Default)]
@@ -43,14 +61,14 @@ pub struct Stragglers {
 }
 
 impl Stragglers {
-    /// Takes the lag of each neighbour that is up, in microseconds.
-    pub fn review(&mut self, mut lags: Vec<(u32, NodeId)>, timers: &Timers, now: Now) {
-        lags.sort_unstable();
-        let median = lags.get(lags.len() / 2).map_or(0, |&(lag, _)| lag);
-        let bar = median.saturating_mul(TIMES_MEDIAN).max(LEAST_LAG_US);
-        let lagging = lags.iter().filter(|&&(lag, _)| lag > bar);
+    /// Takes the round trip of each neighbour that is up.
+    pub fn review(&mut self, mut trips: Vec<(Duration, NodeId)>, timers: &Timers, now: Now) {
+        trips.sort_unstable();
+        let median = trips.get(trips.len() / 2).map_or(Duration::ZERO, |&(trip, _)| trip);
+        let bar = median * TIMES_MEDIAN + timers.harmless() / MARGINS_PER_HARMLESS;
+        let lagging = trips.iter().filter(|&&(trip, _)| trip > bar);
         // Once spared it may not lag any more, and only time can show whether that is why.
-        self.spared_until.extend(lagging.map(|&(_, node)| (node, now + timers.memory * 3 / 2)));
+        self.spared_until.extend(lagging.map(|&(_, node)| (node, now + timers.probation * 2)));
         self.spared_until.retain(|_, until| now < *until);
     }
 
@@ -67,14 +85,15 @@ mod tests {
     fn only_a_neighbour_far_behind_the_rest_is_spared_and_then_for_a_while() {
         let mut stragglers = Stragglers::default();
         let timers = holdfast_wire::layout::Timing::default().timers();
-        let at = Now::from_secs;
-        stragglers.review(vec![(5000, 1), (4000, 2), (6000, 3)], &timers, at(0));
-        stragglers.review(vec![(10, 1), (10, 2), (400, 3)], &timers, at(1));
-        assert!(!(1..=3).any(|node| stragglers.contains(node)));
-        stragglers.review(vec![(400, 1), (500, 2), (3000, 3)], &timers, at(2));
-        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], &timers, at(20));
-        assert!(stragglers.contains(3) && !stragglers.contains(2));
-        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], &timers, at(40));
-        assert!(!stragglers.contains(3));
+        let mut spared = |trips_us: [u64; 3], second| {
+            let trips = trips_us.map(Duration::from_micros).into_iter().zip(1..).collect();
+            stragglers.review(trips, &timers, Now::from_secs(second));
+            Vec::from_iter((1..=3).filter(|&node| stragglers.contains(node)))
+        };
+        assert!(spared([5000, 4000, 6000], 0).is_empty());
+        assert!(spared([10, 10, 1500], 1).is_empty());
+        assert_eq!(spared([400, 500, 4000], 2), [3]);
+        assert_eq!(spared([400, 500, 400], 5), [3]);
+        assert!(spared([400, 500, 400], 7).is_empty());
     }
 }

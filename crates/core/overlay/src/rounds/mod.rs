@@ -159,6 +159,11 @@ impl Rounds {
         self.beat = period.map_or(Beat::Usual, |period| Beat::Long(Departures::every(period, ahead)));
     }
 
+    /// When entries leave, if that is by the timetable.
+    pub fn timetable(&self) -> Option<Departures> {
+        if let Beat::Timetable(departures) = self.beat { Some(departures) } else { None }
+    }
+
     fn long_beat(&self) -> Option<Duration> {
         if let Beat::Long(departures) = self.beat { Some(departures.period()) } else { None }
     }

@@ -53,6 +53,11 @@ impl Departures {
         Duration::from_micros(self.period_us)
     }
 
+    /// The departure that is at most half a period from `at`.
+    pub fn nearest(self, at: Now) -> Now {
+        self.after(at.saturating_sub(self.period() / 2))
+    }
+
     /// The first departure after `at`.
     #[inline]
     pub fn after(self, at: Now) -> Now {

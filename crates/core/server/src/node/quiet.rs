@@ -71,16 +71,24 @@ impl Node {
         cx.inputs.budget.spares_heartbeats =
             do_probes_suffice && (is_idle || is_patient || self.quiet.is_load_light);
         self.quiet.are_all_dormant = do_probes_suffice && self.replicas.values().all(|it| it.is_dormant());
+        // On the timetable, probes and test dials would be a quarter of a machine's packets.
+        let entries = cx.shared.rounds.timetable();
+        let is_sparing = self.quiet.are_all_dormant || do_probes_suffice && is_patient && entries.is_some();
         // If each end relied on the other's probes, neither would send any.
-        let sharers = if self.quiet.are_all_dormant { ..cx.me() } else { ..0 };
+        let sharers = if is_sparing { ..cx.me() } else { ..0 };
         cx.inputs.estimates.rely_on_probes_of(sharers);
-        self.tester.set_sparing(self.quiet.are_all_dormant);
+        self.tester.set_sparing(is_sparing);
         self.quiet.ticks_seldom = cx.budget.spares_heartbeats
             && self.quiet.are_all_dormant
             && cx.clock.now >= self.quiet.worked_at + cx.timers.heartbeat;
         cx.inputs.estimates.set_quiet(self.quiet.ticks_seldom);
         let until_beat = cx.estimates.next_beat(cx.clock.now) - cx.clock.now;
-        let interval = if self.quiet.ticks_seldom { until_beat } else { cx.timers.tick };
+        let interval = match entries {
+            _ if self.quiet.ticks_seldom => until_beat,
+            // The tick then needs no round of its own, and its probes travel with the entries.
+            Some(entries) => entries.nearest(cx.clock.now + cx.timers.tick).saturating_sub(cx.clock.now),
+            None => cx.timers.tick,
+        };
         cx.inputs.estimates.set_tick_interval(interval);
         self.tick_at = cx.clock.now + interval;
         self.root.is_quiet = self.quiet.ticks_seldom;
