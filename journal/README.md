@@ -70,6 +70,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [moving-slots](decisions/moving-slots.md): a move cuts time in two
 - [fences](decisions/fences.md): what a fence can guarantee without a clock, and leases in logical time
 - [stamp-at-commit](decisions/stamp-at-commit.md): a commit that was called 7 s after its fence, and the round trip that refuses it
+- [thousand](decisions/thousand.md): one home for each machine of a very large cluster, and a window that a few late machines do not shut
 - [hops](decisions/hops.md): steps that leave time for a hop, either corner, and why followers do not vote in cells
 - [pins](decisions/pins.md): first reads beside the stamp
 - [stamps-in-cells](decisions/stamps-in-cells.md): shorter ways to the root, and a prepare that trails
@@ -125,6 +126,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [overload](decisions/overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [linked-data-in-turn](runs/linked-data-in-turn.md): busy queues and cold trees on DISTANT, in turn with release 0.3.0
 - [rack-linked](runs/rack-linked.md): busy queues and trees on 16 machines, beside `rewrite`
+- [thousand](runs/thousand.md): where a machine's core goes among 1,000 nodes, and a faulty run there
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat

@@ -18,5 +18,6 @@ The other is not known. We had suspected the programs' windows, since a stall at
 and with one that never falls below 100 tries, three seeds ran exactly as they do without. So no section of this test waits for its window. With twice the failover time the slowest section took 1.96 s, which points to some other timer.
 
 **Why it is open.** Its slow sections have not been traced.
+On [250 machines of one core](../runs/thousand.md#the-second-draw), whose hosts stall them, sections take up to 9.7 s with the cores 30% idle.
 
 **Test.** `saturated::saturated_machines_that_stall_keep_the_bound` may fail. Under four seeds its slowest section took 2.2, 2.7, 3.8 and 3.8 s.
