@@ -230,6 +230,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [checks-0.4-health](runs/checks-0.4-health.md): the verdict on peers on real processes, a late leader that was found too late, and its changed tests
 - [checks-0.4-reads](runs/checks-0.4-reads.md): an attempt to break pins, reading ahead and held requests, on real processes
 - [checks-0.4-cold](runs/checks-0.4-cold.md): an attempt to break cold pages, and verdicts on the tests that changed with them
+- [checks-0.4-spills](runs/checks-0.4-spills.md): spills, rot under running nodes, spare parts and the limit on writes, on real processes
 - [checks-0.4-replay](runs/checks-0.4-replay.md): an attempt to break voting before the replay, also with cold pages
 - [checks-0.4-backups](runs/checks-0.4-backups.md): an attempt to break backups into a folder, and `run`'s use of them
 - [checks-0.4-memory](runs/checks-0.4-memory.md): an attempt to break reclaiming, growth and expiry, and a write by hand that was lost

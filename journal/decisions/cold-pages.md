@@ -66,7 +66,7 @@ These are single runs of `bench/tiers --threads 625 --no-kill`, with three nodes
 **The aim of 1.6 bytes at 80% is still missed.** At 12 GiB there is room up to 1.6, which would keep the leaders nearly warm, but that was not run. There the disk, at about 450 MB/s, held the warm run back too.
 At 1.2 GiB the leaders missed about twice in a section, and each read costs some 45 µs in this virtual machine.
 
-What no count sees is about 200 MiB a node, and no fraction: at 12 GiB the nodes stayed 14% under their limit, and at 1.2 GiB they were **21% over it**. It should be found, or set aside as a constant.
+What no count sees is about 200 MiB a node, and no fraction: at 12 GiB the nodes stayed 14% under their limit, and at 1.2 GiB they were **21% over it**. It is now [set aside as a constant](../bugs/small-node-exceeds-limit.md).
 The allocator also seems to lose a sixteenth of all warm pages, since a warm byte takes up to 1.22 where the parts add up to 1.15.
 
 **Not done.**

@@ -114,6 +114,16 @@ pub enum Error {
         /// Its own limit, if that is what stopped it.
         limit_bytes: Option<u64>,
     },
+    /// The replay had to put pages on the disk, and could not.
+    #[error(
+        "this node's data exceeds its memory, and its disk is too full or too faulty to hold the rest during the replay. Nothing is \
+         lost: make room for a second copy of its checkpoints and start it again, or give it {} MiB of memory",
+        needed_bytes.div_ceil(1 << 20)
+    )]
+    Spill {
+        /// The memory with which it would need no spill.
+        needed_bytes: u64,
+    },
     /// A node with this number answers at this address, on another machine.
     #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
     RunsElsewhere(NodeId, String),

@@ -8,6 +8,8 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 /// What no count sees: stacks, storage's buffers, and the steps in which the allocator grows.
 pub(crate) const PROCESS_BYTES: u64 = 128 << 20;
+/// The same under full load, while pages are evicted and read in. See journal/bugs/small-node-exceeds-limit.md.
+pub(crate) const PAGING_PROCESS_BYTES: u64 = 2 * PROCESS_BYTES;
 /// The stacks of the disk's four threads, two helpers and the metrics' server, and a little to start them with.
 const THREADS_BYTES: usize = 7 * (2 << 20) + (1 << 20);
 

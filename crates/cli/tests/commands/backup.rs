@@ -414,9 +414,16 @@ fn the_backup_of_a_full_cluster_fits_another_of_its_size() {
     });
 }
 
-/// Early in each pass a program rewrites everything, unless a limit keeps it from that.
-#[test]
-fn a_backup_ends_beside_a_program_that_is_faster() {
+const REWRITTEN_BLOCKS: u64 = 80;
+const REWRITTEN_BLOCK_BYTES: usize = 256 << 10;
+
+fn block_of(step: u64) -> (Addr, Vec<u8>) {
+    let at = Addr(SPACE_BASE + step % REWRITTEN_BLOCKS * REWRITTEN_BLOCK_BYTES as u64);
+    (at, step.to_le_bytes().repeat(REWRITTEN_BLOCK_BYTES / 8))
+}
+
+/// Has `back_up` make the file `saved`, while a program rewrites the blocks in turn and counts its steps. That must be of one moment.
+fn back_up_beside_a_rewriter(back_up: impl FnOnce(&Cluster, &AtomicU64)) {
     let cluster = small_cluster(&["--memory-budget", "2MiB"]);
     let space = attach(cluster.folder());
     space.set_timeout(TIMEOUT);
@@ -424,38 +431,77 @@ fn a_backup_ends_beside_a_program_that_is_faster() {
     let rewrite = || {
         while !stop.load(Ordering::Relaxed) {
             let step = made.load(Ordering::Relaxed) + 1;
-            let bytes = step.to_le_bytes().repeat(1 << 15);
-            space.run(|it| it.write(Addr(SPACE_BASE + ((step % 80) << 18)), &bytes)).unwrap();
+            let (at, bytes) = block_of(step);
+            space.run(|it| it.write(at, &bytes)).unwrap();
             made.store(step, Ordering::Relaxed);
         }
     };
-    let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
-    surveyor.reach().unwrap();
-    let (surveyor, limit, last_done) = (Mutex::new(surveyor), AtomicU64::new(u64::MAX), Mutex::new(u64::MAX));
-    let let_it_rewrite = || {
-        let (began, before, limit) =
-            (Instant::now(), made.load(Ordering::Relaxed), limit.load(Ordering::Relaxed));
-        eventually("all is rewritten", || {
-            surveyor.lock().unwrap().limit_writes(0..1, limit, Duration::from_millis(10));
-            made.load(Ordering::Relaxed) > before + 80
-                || (limit < u64::MAX && began.elapsed() > Duration::from_secs(1))
-        });
-    };
-    let in_each_pass = |done: u64, all: u64| {
-        let next = if done < all { done } else { u64::MAX };
-        if done < std::mem::replace(&mut *last_done.lock().unwrap(), next) && done < all {
-            let_it_rewrite();
-        }
-    };
-    let taken = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         scope.spawn(rewrite);
-        let_it_rewrite();
+        let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            eventually("all is written", || made.load(Ordering::Relaxed) > REWRITTEN_BLOCKS);
+            back_up(&cluster, &made);
+        }));
+        stop.store(true, Ordering::Relaxed);
+        ended.unwrap();
+    });
+
+    let restored = Cluster::start(1, 1);
+    succeeds(restored.folder(), &restore_words(&cluster.folder().join("saved")));
+    let space = attach(restored.folder());
+    space.set_timeout(TIMEOUT);
+    let mut steps = Vec::from_iter((0..REWRITTEN_BLOCKS).map(|block| {
+        let (at, mut bytes) = block_of(block);
+        space.run_read_only(|it| it.read(at, &mut bytes)).unwrap();
+        let step = u64::from_le_bytes(*bytes.first_chunk().unwrap());
+        assert!((at, bytes) == block_of(step), "block {block} is torn");
+        step
+    }));
+    steps.sort_unstable();
+    assert!(steps[0] > 1 && steps.windows(2).all(|pair| pair[1] == pair[0] + 1), "{steps:?}");
+}
+
+/// Early in each pass a program rewrites everything, unless a limit keeps it from that.
+#[test]
+fn a_backup_ends_beside_a_program_that_is_faster() {
+    back_up_beside_a_rewriter(|cluster, made| {
+        let mut surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
+        surveyor.reach().unwrap();
+        let (surveyor, limit) = (Mutex::new(surveyor), AtomicU64::new(u64::MAX));
+        let let_it_rewrite = || {
+            let (began, before, limit) =
+                (Instant::now(), made.load(Ordering::Relaxed), limit.load(Ordering::Relaxed));
+            eventually("all is rewritten", || {
+                surveyor.lock().unwrap().limit_writes(0..1, limit, Duration::from_millis(10));
+                made.load(Ordering::Relaxed) > before + REWRITTEN_BLOCKS
+                    || (limit < u64::MAX && began.elapsed() > Duration::from_secs(1))
+            });
+        };
+        let last_done = Mutex::new(u64::MAX);
+        let in_each_pass = |done: u64, all: u64| {
+            let next = if done < all { done } else { u64::MAX };
+            if done < std::mem::replace(&mut *last_done.lock().unwrap(), next) && done < all {
+                let_it_rewrite();
+            }
+        };
         let reader = holdfast::backup::attach(cluster.cluster_file()).unwrap();
         let set_limit = |bytes_per_s| limit.store(bytes_per_s, Ordering::Relaxed);
-        let take = || holdfast::backup::take_limiting(&reader, io::sink(), &in_each_pass, Some(&set_limit));
-        let taken = std::panic::catch_unwind(std::panic::AssertUnwindSafe(take));
-        stop.store(true, Ordering::Relaxed);
-        taken.unwrap().unwrap()
+        let out = fs::File::create(cluster.folder().join("saved")).unwrap();
+        let taken = holdfast::backup::take_limiting(&reader, out, &in_each_pass, Some(&set_limit)).unwrap();
+        assert!(taken.later_passes >= 3 && limit.into_inner() < u64::MAX);
     });
-    assert!(taken.later_passes >= 3 && limit.into_inner() < u64::MAX);
+}
+
+#[test]
+fn the_command_slows_a_faster_program_down_and_ends() {
+    back_up_beside_a_rewriter(|cluster, made| {
+        let let_it_write = || {
+            let (began, before) = (Instant::now(), made.load(Ordering::Relaxed));
+            while made.load(Ordering::Relaxed) < before + 2 && began.elapsed() < TIMEOUT {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        };
+        let words = "backup --cluster cluster.toml --out saved";
+        assert!(Stepped::slowly_until_it_says(cluster.folder(), words, "Slowing", let_it_write).wake());
+    });
 }

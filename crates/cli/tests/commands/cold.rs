@@ -150,3 +150,26 @@ fn nodes_with_cold_pages_stay_within_their_limit() {
     });
     assert!(most_mib <= LIMIT_MIB, "a node took {most_mib} MiB");
 }
+
+#[test]
+fn nodes_with_cold_pages_stay_within_their_limit_under_many_threads() {
+    const LIMIT_MIB: u64 = 80;
+    let mut cluster = Cluster::create(3, 6, |_| ());
+    let limit = format!("--memory-limit={LIMIT_MIB}MiB");
+    cluster.set_node_args(&[&limit, "--memory-budget=16MiB", FAST_DISK]);
+    cluster.start_all();
+    cluster.wait_healthy();
+    let (folder, pids) = (cluster.folder(), [0, 1, 2].map(|node| cluster.pid(node)));
+    let rewrite = "bench rewrite --cluster cluster.toml --data 128MiB --threads 625 --seconds 4 --warmup 1";
+    let mut most_mib = 0;
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| succeeds(folder, rewrite));
+        while !load.is_finished() {
+            most_mib = pids.map(anonymous_mib).into_iter().fold(most_mib, u64::max);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    holdfast_known::known_race("small-node-exceeds-limit", "a node took", || {
+        assert!(most_mib <= LIMIT_MIB, "a node took {most_mib} MiB");
+    });
+}

@@ -91,6 +91,17 @@ impl Stepped {
         }
     }
 
+    /// The same, a millisecond at a time, with `meanwhile` after each.
+    pub fn slowly_until_it_says(folder: &Path, words: &str, part: &str, meanwhile: impl Fn()) -> Stepped {
+        let stepped = Stepped::start(command(folder, words));
+        let (said, mut text) = (stepped.said.try_clone().unwrap(), String::new());
+        stepped.step_until(words, || {
+            meanwhile();
+            (&said).take(rustix::io::ioctl_fionread(&said).unwrap()).read_to_string(&mut text).unwrap();
+            text.contains(part)
+        })
+    }
+
     /// Runs it until just after it has made a file in `folder`, where nobody else may make one.
     fn until_it_makes_a_file(folder: &Path, words: &str) -> Stepped {
         let mut command = command(folder, words);

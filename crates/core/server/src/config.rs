@@ -46,6 +46,8 @@ pub struct Config {
     pub least_reads_per_s: Option<u32>,
     /// For tests: pages are evicted however ample the memory is, until those that could still go take no more than this.
     pub most_cached_bytes: Option<u64>,
+    /// What the process takes beyond all counts while pages come and go, however small the node is. The cache leaves that free.
+    pub unseen_bytes: u64,
     /// With more than this waiting for the disk, a home applies only what this node has flushed.
     pub max_unflushed_bytes: usize,
     /// A home's leader with more than this in prepares that have not committed takes no others.
@@ -110,6 +112,7 @@ impl Config {
             memory_budget_bytes: USUAL_BUDGET_BYTES,
             least_reads_per_s: Some(16_000),
             most_cached_bytes: None,
+            unseen_bytes: 0,
             chunk_bytes: 256 << 10,
             pages_per_step: 8192,
             ops_per_step: 2048,

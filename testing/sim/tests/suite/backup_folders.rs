@@ -217,6 +217,36 @@ fn only_the_operator_limits_writes_and_the_limit_lapses() {
     assert!(pages_written(&mut world, writer) > 50);
 }
 
+/// One try may use up minutes of a low limit.
+#[test]
+fn writers_owe_nothing_once_a_limit_is_lifted_or_has_lapsed() {
+    for is_lifted in [true, false] {
+        let (mut world, writer, _) = stage();
+        let from = world.attach_with_key(Role::Operator);
+        let limit = |world: &mut World, bytes_per_s| {
+            let message = Message::Jobs { order: Bytes::new(), write_bytes_per_s: Some(bytes_per_s) };
+            for node in world.nodes() {
+                world.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
+            }
+        };
+        let write = |world: &mut World| {
+            let body = async |attempt: &mut Try<Program>| attempt.write(0, &[1; PAGE_BYTES]);
+            world.perform(writer, async move |program| run(&program, Mode::Writing, body).await).unwrap();
+        };
+        limit(&mut world, 16);
+        write(&mut world);
+        if is_lifted {
+            limit(&mut world, u64::MAX);
+        } else {
+            world.run_for(3 * SECOND);
+            limit(&mut world, 1000 * PAGE);
+        }
+        let began = world.now();
+        write(&mut world);
+        assert!(world.now() < began + 200 * MILLI, "it has waited for {:?}", world.now() - began);
+    }
+}
+
 #[test]
 fn a_restores_worker_joins_only_while_that_restore_is_writing() {
     let mut world = empty_cluster();

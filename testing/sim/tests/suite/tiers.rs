@@ -345,6 +345,25 @@ fn a_cold_page_that_rots_under_its_leader_is_served_by_another_and_repaired() {
     assert_eq!(scene.world.node(leader).unwrap().status(false).process, process, "the node has restarted");
 }
 
+/// A block of the disk holds parts of two pages.
+#[test]
+fn two_cold_pages_that_rot_under_their_leader_restart_no_node() {
+    let mut scene = Scene::loaded();
+    scene.fold_all();
+    let leader = scene.world.leader(GroupId::Home(0)).unwrap();
+    scene.world.evict_unwritten_pages();
+    (1..3).for_each(|page| scene.flip(leader, page));
+    let process_of = |world: &World| world.node(leader).unwrap().status(false).process;
+    let process = process_of(&scene.world);
+    scene.assert_whole(1..2);
+    scene.world.run_for(5 * SECOND);
+    scene.await_agreement();
+    scene.assert_whole(0..PAGES);
+    holdfast_known::known_issue("second-bad-page-restarts", "has restarted", || {
+        assert_eq!(process_of(&scene.world), process, "the node has restarted");
+    });
+}
+
 /// The fold of each node meets its own bad page, with none of them stopped.
 #[test]
 fn cold_pages_that_rot_under_all_running_nodes_are_repaired_and_never_read_wrongly() {
@@ -425,6 +444,21 @@ fn a_start_that_replays_first_spills_too_and_leaves_no_spill_behind() {
     scene.assert_within_memory();
     // One may be kept as a spare.
     assert!(scene.world.run_until(10 * SECOND, |world| checkpoint_files(world, 2) <= files + 1));
+    scene.world.kill(Peer::Node(0), Death::PowerLoss);
+    scene.assert_whole(0..PAGES);
+}
+
+#[test]
+fn a_start_that_finds_no_room_for_a_spill_says_so_and_loses_nothing() {
+    let mut scene = overwrite_during_replay();
+    scene.world.kill(Peer::Node(2), Death::PowerLoss);
+    scene.world.drive(2).stalls_replay = false;
+    scene.world.drive(2).replays_first = true;
+    scene.world.disk(2).set_capacity(0);
+    assert!(scene.world.try_start(2).expect_err("it has started").has_spill_failed);
+    scene.world.disk(2).set_capacity(1 << 30);
+    scene.world.start(2);
+    scene.await_agreement();
     scene.world.kill(Peer::Node(0), Death::PowerLoss);
     scene.assert_whole(0..PAGES);
 }

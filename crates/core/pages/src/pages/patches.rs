@@ -284,6 +284,8 @@ mod tests {
             patches.settle();
             assert!(patches.size_bytes() < MOST_UNMERGED_BYTES + 4 * size_of::<Line>());
         }
+        patches.merge_settled();
+        assert_eq!(patches.size_bytes(), size_of::<Patches>() + 2 * size_of::<Line>());
         let mut image = [0; PAGE_BYTES];
         patches.overlay(&mut image);
         assert_eq!((&image[..64], &image[64..72]), (&[7; 64][..], &1000u64.to_le_bytes()[..]));

@@ -30,6 +30,8 @@ pub struct TooLittleMemory {
     pub limit_bytes: u64,
     /// A limit that would do, by the sizing rule.
     pub needed_bytes: u64,
+    /// The memory would have done, but the disk did not take a spill, or did not give its pages back.
+    pub has_spill_failed: bool,
 }
 
 /// A node that is reading its disk. With an empty disk, call [`Restore::finish`] at once.
@@ -38,6 +40,7 @@ pub struct Restore {
     start: Start,
     /// For spills, if the replay is not deferred.
     disk: Option<LentDisk>,
+    has_spill_failed: bool,
     groups: BTreeMap<GroupId, Stored>,
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
@@ -66,6 +69,7 @@ impl Restore {
         Restore {
             start: Start::new(most_pages),
             disk: None,
+            has_spill_failed: false,
             cx: new_host(config),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
@@ -85,6 +89,7 @@ impl Restore {
             .make_room(self.groups.values_mut().filter_map(|it| it.machine.as_home()), &mut self.cx)
         {
             if self.start.has_failed() || self.cx.shared.pager.take_alarm() {
+                self.has_spill_failed = true;
                 return self.start.ration.exhaust();
             }
             self.serve_spill();
@@ -125,6 +130,7 @@ impl Restore {
             return Err(TooLittleMemory {
                 limit_bytes: self.cx.shared.config.memory_limit_bytes,
                 needed_bytes,
+                has_spill_failed: self.has_spill_failed || self.start.has_failed(),
             });
         }
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));

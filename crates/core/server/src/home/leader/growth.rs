@@ -90,8 +90,8 @@ pub(super) struct Growth {
     first_in_line: Option<(TryKey, Age, bool)>,
     /// While writers are held back: the bytes that they may still change, and as of when.
     credit: (u64, Now),
-    /// Under a backup's limit: the writes so far have used it up until then.
-    limit_used_until: Now,
+    /// Under a backup's limit: the bytes by which writers are ahead of it, and as of when.
+    debt: (u64, Now),
     /// The new pages of the last try that did not fit, and when it was refused.
     refused: Option<(u64, Now)>,
     /// How many pages the home held when it last refused a try for want of room.
@@ -109,7 +109,7 @@ impl Growth {
             doubt: Doubt::default(),
             first_in_line: None,
             credit: (0, Now::ZERO),
-            limit_used_until: Now::ZERO,
+            debt: (0, Now::ZERO),
             refused: None,
             held_at_refusal: 0,
         }
@@ -169,10 +169,12 @@ impl Growth {
         let Some((bytes_per_s, _)) = cx.shared.write_limit.filter(|&(_, until)| now < until) else {
             return true;
         };
-        let may_go_on = self.limit_used_until <= now + cx.timers.retry || bytes == 0;
-        if may_go_on {
-            let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s.get() as f64);
-            self.limit_used_until = self.limit_used_until.max(now) + cost;
+        let earned_in = |time: Duration| (time.as_secs_f64() * bytes_per_s.get() as f64) as u64;
+        let (owed_bytes, since) = self.debt;
+        let owed_bytes = owed_bytes.saturating_sub(earned_in(now - since));
+        let may_go_on = owed_bytes <= earned_in(cx.timers.retry) || bytes == 0;
+        if may_go_on && bytes > 0 {
+            self.debt = (owed_bytes + bytes, now);
         }
         may_go_on
     }

@@ -20,7 +20,8 @@ const LINE_MEMORY_BYTES: u64 = (PAGE_MEMORY_BYTES - RECORD_BYTES) / LINES_PER_PA
 const FOLDED_DIRT_ONE_IN: u64 = 3;
 /// A follower may cache this fraction of its pages, however short the leaders are.
 const BUSY_ONE_IN: u64 = 16;
-/// While pages come and go, this fraction of the memory goes to the allocator's gaps and to the streams' buffers.
+/// While pages come and go, this fraction of the memory goes to the allocator's gaps and to the streams' buffers. A small node
+/// leaves up to three times as much, since some of that is constant.
 const UNSEEN_ONE_IN: u64 = 8;
 
 /// One copy of a home's pages.
@@ -84,7 +85,9 @@ pub(super) fn share_memory(
     let pinned_bytes = sum(index_bytes) + sum(dirt_bytes);
     let spare_bytes = all_bytes.saturating_sub(pinned_bytes);
     let cache_bytes = spare_bytes.saturating_sub(cx.room.coming_bytes());
-    let most_lines = share_cache(stores, cache_bytes, all_bytes / UNSEEN_ONE_IN, most_cached_bytes);
+    let least_unseen_bytes = all_bytes / UNSEEN_ONE_IN;
+    let unseen_bytes = cx.shared.config.unseen_bytes.clamp(least_unseen_bytes, 3 * least_unseen_bytes);
+    let most_lines = share_cache(stores, cache_bytes, unseen_bytes, most_cached_bytes);
     let lacks = |store: &Store, lines: u64| lines < wanted_bytes(&store.residency) / LINE_MEMORY_BYTES;
     let lacks_cache =
         stores.iter().zip(&most_lines).any(|(store, &lines)| store.leads && lacks(store, lines));
