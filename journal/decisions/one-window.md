@@ -37,7 +37,7 @@ On RACK, a warm `trees` made 6,300 sections a second beside `rewrite`'s 76,800. 
 | or 64 of each lane compete, whatever their size | | 701; 4.0 |
 | **both cures** | 985; 1.9 | 796; 4.8, in 7.5 s |
 
-The runs are short and of unequal lengths, so they show only a direction. RACK has not been run again.
+The runs are short and of unequal lengths, so they show only a direction. [RACK showed no gain](../runs/rack-linked.md#after-the-cures-for-long-walks).
 
 **Where the cores are the limit, this may cost rate.** `trees --entries 60000 --parts 2` on four crowded cores, in turn. The new build had no link-time optimization, and the run with 16 threads suggests what that costs:
 
