@@ -295,6 +295,24 @@ fn niceness() -> libc::c_int {
     unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }
 }
 
+/// A library's pool of threads begins where it is first used, and outlives that run.
+#[test]
+fn a_thread_that_a_procedure_starts_does_not_go_first() {
+    let (_cluster, spaces) = start_three();
+    let seen = Arc::new(std::sync::OnceLock::new());
+    let procedures = spaces.each_ref().map(|space| {
+        let seen = seen.clone();
+        define_next(space, move |_, _| {
+            if is_executor() {
+                seen.get_or_init(|| thread::spawn(niceness).join().unwrap());
+            }
+            Ok(())
+        })
+    });
+    crowd(&procedures, || seen.get().is_some(), |next| _ = next.call(at(COUNTER), &0).unwrap());
+    assert!(seen.get() >= Some(&niceness().min(0)), "its niceness is {seen:?}");
+}
+
 #[test]
 fn a_procedure_that_hangs_in_an_executor_is_left_behind_and_runs_in_its_caller() {
     let (_cluster, spaces) = start_three();

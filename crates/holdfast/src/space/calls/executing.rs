@@ -233,8 +233,7 @@ fn run(
 ) {
     // SAFETY: `gettid` has no conditions.
     watch.thread.store(unsafe { libc::gettid() }.cast_unsigned(), Relaxed);
-    // SAFETY: `nice` has no conditions. On Linux it changes only this thread, and without the right to, nothing.
-    unsafe { libc::nice(NICENESS) };
+    go_first();
     let heap = Heap::for_executor(Books::of(&space.0.layout), Some(space.0.size.clone()));
     let mut runner = Runner {
         section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),
@@ -260,6 +259,18 @@ fn run(
         *lock(&runner.watch.waker) = Some(waker);
         execute(|| LanePort::new(lane), lane.shared.clone(), config, &mut runner).await;
     });
+}
+
+/// Threads and processes that a procedure starts may outlive its run, and nobody watches them. So they do not inherit the priority.
+fn go_first() {
+    // SAFETY: zeroes are a valid `sched_param`, and it outlives the call. On Linux these change only this thread, and without the
+    // right to, nothing.
+    unsafe {
+        let policy = libc::sched_getscheduler(0) | libc::SCHED_RESET_ON_FORK;
+        if libc::sched_setscheduler(0, policy, &std::mem::zeroed()) == 0 {
+            libc::nice(NICENESS);
+        }
+    }
 }
 
 /// Following pointers through a large structure misses the processor's table of pages at every step otherwise.
