@@ -21,11 +21,12 @@ pub struct Options {
     pub lanes: usize,
     /// Another lane is started once each has this many open sections. `HOLDFAST_SECTIONS_PER_LANE`.
     pub sections_per_lane: usize,
-    // No fixed limit by default. One can shorten the tail where many sections conflict and the cores are the bottleneck: with 5,000
-    // threads, 64 gave a p99 of 0.9 s against 3.8 s, at the same rate. It is off because no number suits every load: with 625
-    // threads the same cost over a third of the rate. Set it only after measuring your own load. See journal/decisions/one-window.md.
-    /// For each lane: writing sections beyond this many wait their turn. With None, they wait only while requests queue in the
-    /// cluster. `HOLDFAST_TRIES_IN_FLIGHT`.
+    // No fixed limit by default. One can shorten the tail of a steady load: with 4,096 threads, 128 gave 33,100 sections a
+    // second and a slowest of 279 ms, against 35,200 and 374 ms for a limit that adapts. It is off because no number suits
+    // every load: on very hot data 256 gave 6,500 a second, against over 10,000. Set it only after measuring your own load.
+    // See journal/decisions/contention.md.
+    /// For each lane: writing sections beyond this many wait their turn. With None, the limit follows how often tries
+    /// conflict. `HOLDFAST_TRIES_IN_FLIGHT`.
     pub tries_in_flight: Option<usize>,
     /// The bound on the cache of pages and lines. `HOLDFAST_CACHE_MIB`.
     pub cache_mib: usize,

@@ -129,6 +129,8 @@ pub(super) struct Caller {
     pub timeline: TimelineId,
     pub age: Age,
     pub role: Role,
+    /// The section's last try lost a line to another section, and not to a failover or a moving slot.
+    pub was_beaten: bool,
     /// Its section has been losing for long, and it claims as a last resort.
     pub is_starved: bool,
     /// For a retry, how long its claims last.
@@ -139,7 +141,17 @@ pub(super) struct Caller {
 
 impl Caller {
     pub fn new(number: TryNo, epoch: Epoch, timeline: TimelineId, age: Age, role: Role) -> Caller {
-        Caller { number, epoch, timeline, age, role, is_starved: false, claim_bound_ms: 0, thread: 0 }
+        Caller {
+            number,
+            epoch,
+            timeline,
+            age,
+            role,
+            was_beaten: false,
+            is_starved: false,
+            claim_bound_ms: 0,
+            thread: 0,
+        }
     }
 
     pub fn claim_bound(&self) -> Duration {

@@ -569,6 +569,7 @@ impl<P: Port> Try<P> {
     /// Waits for an epoch if the compute node has none.
     pub async fn retry(&mut self) -> Result<(), Failure> {
         let age = self.this.caller.age;
+        let mut was_beaten = false;
         if self.has_committed() || self.this.woken {
             self.report_if_slow();
             (self.history, self.began) = (History::default(), self.port.now());
@@ -584,12 +585,12 @@ impl<P: Port> Try<P> {
             let usual_trips = self.this.slot_map.cache.lines.policy.usual_saved_trips();
             self.history.note_saved_trips(usual_trips.max(self.this.lines.saved_trips as usize));
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
-            let now = self.port.now();
-            // What a try has read goes stale while it is queued. Claims would not have helped.
+            // What a try has read goes stale while it is queued. Neither claims nor fewer tries in flight would have helped.
             if !self.this.was_queued {
-                self.history.consider_claims(lost_at.is_some(), now - self.this.began, now);
+                was_beaten = lost_at.is_some();
+                self.history.consider_claims(was_beaten, self.port.now());
             } else if lost_at.is_some() && self.history.is_overtaken() {
-                self.history.consider_claims(true, Duration::ZERO, now);
+                self.history.consider_claims(true, self.port.now());
             }
             if !self.is_read_only {
                 self.plan_next_try();
@@ -622,6 +623,7 @@ impl<P: Port> Try<P> {
         self.let_go();
         self.this =
             Progress::new(&self.shared, self.next_mode(), age, self.port.now(), self.this.take_scratch());
+        self.this.caller.was_beaten = was_beaten;
         self.this.expects_outage = expects_outage;
         if age.is_none() {
             self.born = self.age().born;

@@ -95,7 +95,7 @@ impl<P: Port> Try<P> {
     /// Fetches the lines as of the try's stamp, unless they have to hold at a later time. Their spans are true, so the try may even commit.
     #[cold]
     pub(super) async fn fetch_for_rehearsal(&mut self, extents: &[Extent]) -> Result<bool, Failure> {
-        // It will probably lose, and claims would not change that.
+        // It will probably lose, and fewer tries in flight would not change that.
         self.this.was_queued = true;
         let stamp = self.stamp(false).await?;
         if self.least_cached_time() > stamp {

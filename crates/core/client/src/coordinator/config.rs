@@ -20,7 +20,7 @@ pub struct Config {
     /// For the operator: host, program and process id.
     pub name: String,
     // None by default. `holdfast::Options` says what a fixed limit gains, and when to set one. See journal/decisions/contention.md.
-    /// Writing tries beyond this many wait their turn: with None, only the window holds them back.
+    /// Writing tries beyond this many wait their turn: more would only add conflicts. With None, it adapts.
     pub tries_in_flight: Option<usize>,
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,

@@ -1,4 +1,4 @@
-//! Counting the tries in flight against the [`Window`].
+//! Counting the tries in flight against the [`Limit`], which contention sets, and the [`Window`], which congestion does.
 //!
 //! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck,
 //! queued and idle tries hold nobody up for long. A reader's turn ends with its answer.
@@ -10,6 +10,7 @@ use holdfast_wire::time::Now;
 
 use super::clock::Clock;
 use super::congestion::Window;
+use super::limit::Limit;
 use crate::port::{Caller, Role, TryNo};
 
 pub struct Turns {
@@ -17,8 +18,7 @@ pub struct Turns {
     in_flight: usize,
     /// Those among them that are no retries.
     first_in_flight: usize,
-    /// What the program allows, however wide the window is.
-    most_in_flight: usize,
+    limit: Limit,
     pub window: Window,
     /// Since the window last adapted.
     pub ended_tries: usize,
@@ -33,7 +33,7 @@ impl Turns {
         Turns {
             in_flight: 0,
             first_in_flight: 0,
-            most_in_flight: fixed_limit.unwrap_or(usize::MAX),
+            limit: Limit::new(fixed_limit),
             window: Window::new(),
             ended_tries: 0,
             outlasted_turns: 0,
@@ -48,7 +48,7 @@ impl Turns {
     /// One first try may always run, or a stream of retries could shut them out for ever. More would feed convoys.
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.in_flight < self.most_in_flight.min(self.window.tries()) || self.first_in_flight == 0
+        self.in_flight < self.limit.tries.min(self.window.tries()) || self.first_in_flight == 0
     }
 
     /// `longest_wait` is that of the first try in the queue, if there is one.
@@ -56,6 +56,7 @@ impl Turns {
         self.first_in_flight += usize::from(caller.role != Role::Retry);
         self.in_flight += 1;
         self.window.wait = longest_wait.unwrap_or_default();
+        self.limit.note_try(caller.was_beaten, self.in_flight, longest_wait, clock.timeouts.lag());
         self.begun.push_back((caller.number, clock.now()));
     }
 
@@ -70,6 +71,11 @@ impl Turns {
         let idle = if clock.timeouts.queues.felt < clock.timers().tick { outlasted } else { 0 };
         let ended = std::mem::take(&mut self.ended_tries) + idle;
         self.window.adapt(ended, self.in_flight, clock.timeouts.queues.felt, clock.timers());
+    }
+
+    /// A try has long waited for a home that is silent.
+    pub fn note_stall(&mut self) {
+        self.limit.note_stall();
     }
 
     /// The next try whose turn began at least `lapse` ago.
