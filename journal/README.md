@@ -113,7 +113,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [nonce](decisions/nonce.md): the cipher's library
 - [contention](decisions/contention.md): queueing, backing off, and how many tries to let in
 - [fair-waiting](decisions/fair-waiting.md): a busy line holds up only those who need it
-- [one-window](decisions/one-window.md): one window, one reservation, and what overload on skewed keys costs
+- [one-window](decisions/one-window.md): one reservation, a trial of one window, and what overload on skewed keys costs
 - [held-requests](decisions/held-requests.md): overload on busy lines waits in the program
 - [crowd](decisions/crowd.md): what twenty busy lines can serve, the nodes' rests, and the scheduler
 - [cached-walks](decisions/cached-walks.md): false heat, and waiting for notices
@@ -229,6 +229,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [checks-0.4-solver](runs/checks-0.4-solver.md): attempts to break the wide leaf, `conflicts`, the new macros and spare bytes, and models with kills in each language
 - [checks-0.4-health](runs/checks-0.4-health.md): the verdict on peers on real processes, a late leader that was found too late, and its changed tests
 - [checks-0.4-reads](runs/checks-0.4-reads.md): an attempt to break pins, reading ahead and held requests, on real processes
+- [checks-0.4-lines](runs/checks-0.4-lines.md): one reservation and the cheaper executor under faults, what they cost, and their changed tests
 - [checks-0.4-cold](runs/checks-0.4-cold.md): an attempt to break cold pages, and verdicts on the tests that changed with them
 - [checks-0.4-spills](runs/checks-0.4-spills.md): spills, rot under running nodes, spare parts and the limit on writes, on real processes
 - [checks-0.4-replay](runs/checks-0.4-replay.md): an attempt to break voting before the replay, also with cold pages

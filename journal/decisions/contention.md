@@ -41,7 +41,7 @@ added under 8%, so neither was kept.
 is what a section with a long body wants.
 
 ## The limit on tries in flight
-It [has since gone](one-window.md).
+It was [deleted for a while](one-window.md#one-window).
 
 A fixed 256 a lane was too many above, and too few on 16 real machines, where 1,024 gave 10% more. With 4,096 threads on 1 GiB:
 

@@ -52,6 +52,6 @@ The overloaded rates are higher partly because the threads are still gathering a
 Tries that run out of time while they are held still count as tries, though they send nothing but a stamp.
 
 ## Not done
-- Turns and claims are still two reservations, and the limit and the window two numbers. Neither was a cause here, and [both were merged later](one-window.md).
+- Turns and claims are still two reservations, and the limit and the window two numbers. Neither was a cause here, and [the reservations were merged later](one-window.md).
 - A turn is no shorter than it was. In the simulator's test the counter serves 51 a second, with hops of 2 to 4 ms and flushes of 1 to 2.
 - Nothing was run between machines.

@@ -47,15 +47,17 @@ The runs are short and of unequal lengths, so they show only a direction. [RACK 
 | the same, before with no limit on tries, and after with a fixed one of 64 | 2,628; 2,336, and 2.8; 4.3 | 2,062; 2,037, and 1.8; 1.5 |
 | 16 threads | 1,797 | 1,536 |
 
-That leaves about a sixth unexplained. Lifting the old limit cost nothing there, so we suspect the shorter plans, which let more walks compete. It needs like builds on a quiet machine.
+That leaves about a sixth unexplained. Lifting the old limit cost nothing there, so we suspect the shorter plans, which let more walks compete. [Like builds on a quiet machine](../runs/checks-0.4-lines.md#speed) did not bear that out.
 
 ## One window
+**This was undone.** [With like builds on quiet cores](../runs/checks-0.4-lines.md#speed), the price below was also a quarter of the rate, and it broke the bound of 2 s with no fault. This page's other figures were taken without the limit.
+
 [The limit](contention.md#the-limit-on-tries-in-flight) fell while over 12% of tries were retries. It dates from when a loser held its lines while it waited. Since then a queued try gives way, and the scheduler starts the losers.
 
 | option | verdict |
 |---|---|
 | One window, which halves for each step of delay or of losses, whichever is more | On paper only. At 16 tries its sample of losses lags by many windows, so it would swing. |
-| **Delete the limit** | Chosen. Where lost tries really use up the machines, requests queue, and the window closes anyway. |
+| **Delete the limit** | Chosen at first. Where lost tries really use up the machines, requests queue, and the window closes anyway. |
 
 | sections a second; tries | with the limit | without |
 |---|---|---|

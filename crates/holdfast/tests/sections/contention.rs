@@ -216,7 +216,10 @@ fn retries_do_not_shut_first_tries_out() {
 }
 
 fn read_and_add_among_retries(retrying_threads: u64) {
-    let (_cluster, space) = start();
+    let cluster = Cluster::start(3, HOMES);
+    let mut options = holdfast::Options::default();
+    options.tries_in_flight = Some(16);
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
     space.set_timeout(Duration::from_secs(4));
     let retries = AtomicU64::new(0);
     let step = |thread, _| {

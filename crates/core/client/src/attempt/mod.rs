@@ -585,12 +585,13 @@ impl<P: Port> Try<P> {
             let usual_trips = self.this.slot_map.cache.lines.policy.usual_saved_trips();
             self.history.note_saved_trips(usual_trips.max(self.this.lines.saved_trips as usize));
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
+            let now = self.port.now();
             // What a try has read goes stale while it is queued. Neither claims nor fewer tries in flight would have helped.
             if !self.this.was_queued {
                 was_beaten = lost_at.is_some();
-                self.history.consider_claims(was_beaten, self.port.now());
+                self.history.consider_claims(was_beaten, now - self.this.began, now);
             } else if lost_at.is_some() && self.history.is_overtaken() {
-                self.history.consider_claims(true, self.port.now());
+                self.history.consider_claims(true, Duration::ZERO, now);
             }
             if !self.is_read_only {
                 self.plan_next_try();

@@ -84,3 +84,36 @@ impl Turns {
         self.begun.pop_front().map(|(number, _)| number)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::identity::TimelineId;
+    use holdfast_wire::ids::Age;
+    use holdfast_wire::time::Time;
+    use holdfast_wire::timers::Timers;
+
+    use super::*;
+
+    /// How many first tries get a turn beside so many retries, which do not wait for one.
+    fn let_in(fixed_limit: Option<usize>, retries: usize) -> usize {
+        let clock = Clock::new(Timers::new(Duration::from_millis(200)), Now::ZERO);
+        let caller = |role| Caller::new(0, 1, TimelineId(0), Age { born: Time::ZERO, tie_break: 0 }, role);
+        let mut turns = Turns::new(fixed_limit);
+        (0..retries).for_each(|_| turns.begin(caller(Role::Retry), None, &clock));
+        while turns.has_room() {
+            turns.begin(caller(Role::FirstTry), None, &clock);
+        }
+        turns.in_flight - retries
+    }
+
+    #[test]
+    fn the_lesser_of_the_window_and_a_fixed_limit_holds() {
+        let window = Window::new().tries();
+        assert_eq!([Some(7), Some(window + 1), None].map(|limit| let_in(limit, 0)), [7, window, window]);
+    }
+
+    #[test]
+    fn retries_that_fill_either_leave_room_for_one_first_try() {
+        assert_eq!([let_in(Some(7), 20), let_in(None, 10_000)], [1, 1]);
+    }
+}

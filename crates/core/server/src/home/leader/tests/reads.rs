@@ -313,6 +313,7 @@ fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
     bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::InLine(1)));
     assert_eq!(bench.answer_after(SHORTLY), None);
+    assert!(bench.leader.reads.holds((READER, 1)));
     bench.unlock(CUT);
     let (reads, mut source) = bench.leader.reading();
     reads.serve_waiting(&mut source, &bench.state, &mut bench.cx);
@@ -358,7 +359,7 @@ fn a_turn_that_has_come_holds_up_even_an_older_section() {
     bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::InLine(1)));
     bench.unlock(CUT);
-    assert!(bench.answer_after(SHORTLY).is_some());
+    assert!(matches!(bench.answer_after(SHORTLY), Some(HomeReply::Data { .. })));
     assert!(bench.leader.interests.claims.must_wait(word(P).into(), OLDER, Claim::IfContended));
 }
 
