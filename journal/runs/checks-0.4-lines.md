@@ -34,7 +34,8 @@ The slowest section that was not struck and did not meet the lost majority took 
 
 `holdfast chaos --seed 651 --nodes 5 --homes 6 --threads 6 --callers 12 --think-ms 20 --registers 64` went through 14 faults twice, among them all those of executors and callers, `hung-thread`, `short-timeout` and `long-doubt`.
 **It missed the 2 s both times,** and held all else. The first run shared four cores with a build and another cluster, and its slowest took 6.0 s. The second shared them with the same run of `1b1e4761`: 2.4 s against 2.0, which passed.
-That newer build had no link-time optimization and no limit on tries. Such a mix is [plain-beside-callers](../bugs/plain-beside-callers.md), and these runs cannot tell whether it has grown worse.
+That newer build had no link-time optimization and no limit on tries. With the limit back, a third run on two cores missed too, with 2.2 s.
+Such a mix is [plain-beside-callers](../bugs/plain-beside-callers.md), and these runs cannot tell whether it has grown worse.
 
 ## The executor's priority
 Its author had already gone back from a niceness of -20 to -10. At both, a thread or a child process that a procedure started kept that priority for life, out of the watcher's sight. Now it does not, and the guide names the priority.
