@@ -306,7 +306,11 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    forbid_repeats(&mut world, |it| is_read(it) && is_to_home(it, 0));
+    // The other pages of its run are read beside it.
+    forbid_repeats(&mut world, |it| match &it.message {
+        Message::ToHome(0, HomeRequest::Read(_, read), _) => read.extents.iter().any(|it| it.page == 1),
+        _ => false,
+    });
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
     world.deliver(&decision);
