@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: Where several busy nodes share a core, and hosts now and then take most of a machine's time for a second, a leader that is silent for 0.75 s is replaced for no gain, and sections take 2 to 5 s.
+summary: Where several busy nodes share a core, and hosts now and then take most of a machine's time for a second, a leader that is silent for 0.75 s is replaced for no gain, a node may be found to limp, and sections take 2 to 5 s.
 workaround: Give each node a core of its own, or raise `--failover-ms`.
 tests: [`bad_spells_on_crowded_machines_convict_nobody`](../../testing/sim/tests/suite/stolen.rs)
 ---
@@ -13,8 +13,9 @@ tests: [`bad_spells_on_crowded_machines_convict_nobody`](../../testing/sim/tests
 
 **Cause.** In such a spell a node's round can take longer than the 750 ms that its followers wait. In the first second of load they wait only 200 to 500 ms. A section that needs the machine waits for several such rounds, with or without an election.
 
-**What is cured.** Nodes were also found to limp, in three seeds of four. [None is now](../decisions/one-verdict.md#crowded-machines), in eight.
+**Nodes are also found to limp.** That was in three seeds of four, and [then in none of eight](../decisions/one-verdict.md#crowded-machines), so we took it for cured. It is only rarer: a later build limped under one seed of six.
+Taking out that build's shared probes made the test's own seed pass, and two others of six limp, so that is no fix. Which rule convicts is not traced.
 
 **Why it is open.** A longer wait would add as much to the death of such a machine, which takes sections to 1.3 s already.
 
-**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` fails if a node limps. It also demands no election and the 2 s, which may fail, and holds under two seeds of eight.
+**Test.** `stolen::bad_spells_on_crowded_machines_convict_nobody` demands no limp, no election and the 2 s. It may fail, and holds under about one seed in five.

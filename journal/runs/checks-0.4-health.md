@@ -115,7 +115,7 @@ In nine of ten real verdicts the node ran for 5% of the time or less. We would n
 |---|---|
 | five tests of outcomes that last, moved to level 2 | As strict there, but level 3 had lost their checks within the day: a failover, replaced replicas, a program that rejoins, and nodes that are full. Each now runs at both levels. |
 | "forgotten" in the random runs | Too weak. A day from the try's beginning sufficed, even if its program was never fenced. It now also takes a day from the fence. |
-| `bad_spells_on_crowded_machines_convict_nobody` | Too weak: the mark that lets it pass or fail also covered the part that is cured. A node that limps now fails it. |
+| `bad_spells_on_crowded_machines_convict_nobody` | Too weak: the mark that lets it pass or fail also covered the part that is cured. A node that limps then failed it. That part proved [not to be cured](../bugs/bad-spells-move-homes.md), and is under the mark again. |
 | `saturated_machines_that_stall_keep_the_bound` | Its demand was the same, but nothing held the cured part. An election now fails it. |
 | `nor_does_its_onset` | Stricter, since it has lost its mark. |
 | `results_that_nobody_fetches_are_bounded_and_none_is_dropped` | Its expected failure demanded room after a minute, which would break the promised day. It now demands no room then, and room after two days. That is right. |
