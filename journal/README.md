@@ -228,6 +228,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [checks-0.4-claims](runs/checks-0.4-claims.md): an attempt to break claims, in four languages and under faults
 - [checks-0.4-solver](runs/checks-0.4-solver.md): attempts to break the wide leaf, `conflicts`, the new macros and spare bytes, and models with kills in each language
 - [checks-0.4-health](runs/checks-0.4-health.md): the verdict on peers on real processes, a late leader that was found too late, and its changed tests
+- [checks-0.4-speed](runs/checks-0.4-speed.md): adaptive logs and cells under faults, remembered witnesses, kept layouts, and a case that was weakened
 - [checks-0.4-reads](runs/checks-0.4-reads.md): an attempt to break pins, reading ahead and held requests, on real processes
 - [checks-0.4-lines](runs/checks-0.4-lines.md): one reservation and the cheaper executor under faults, what they cost, and their changed tests
 - [checks-0.4-cold](runs/checks-0.4-cold.md): an attempt to break cold pages, and verdicts on the tests that changed with them

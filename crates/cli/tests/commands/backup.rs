@@ -263,6 +263,38 @@ fn a_null_root_keeps_its_tag_through_a_backup() {
     assert_eq!(found, Ok(((Addr(0), 77), Vec::new())));
 }
 
+#[test]
+fn a_field_whose_root_is_gone_keeps_its_meaning_through_a_backup() {
+    macro_rules! build {
+        ($name:ident { $($fields:tt)* }) => {
+            mod $name {
+                holdfast::plain! { pub struct Job { pub id: u64, $($fields)* } }
+            }
+        };
+    }
+    build!(first { pub spare: holdfast::Spare<8> });
+    build!(with_cost { pub cost: u64 });
+    build!(with_price { pub price: u64 });
+    let (source, target) = (Cluster::start(1, 2), Cluster::start(1, 3));
+    let space = attach(source.folder());
+    let copy = |section: &mut holdfast::Section| {
+        section.root_or_create("job", |_| Ok(with_cost::Job { id: 1, cost: 7 }))?;
+        let job = section.root::<first::Job>("job")?.unwrap();
+        section.root_or_create("archive", |section| section.load(job))?;
+        section.free(job.addr())?;
+        section.root_set("job", Addr::NULL)
+    };
+    space.run(copy).unwrap();
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    succeeds(target.folder(), &restore_words(&source.folder().join("a.backup")));
+
+    let space = attach(target.folder());
+    let refusal = space.run(|section| section.record_layout::<with_price::Job>("archive")).unwrap_err();
+    assert!(refusal.to_string().contains("former root"), "{refusal}");
+    space.run(|section| section.record_layout::<with_cost::Job>("archive")).unwrap();
+    assert_eq!(space.run_read_only(|section| section.allocations()).unwrap().len(), 1);
+}
+
 /// Data is carried over from the former disk format this way. The last release to write format 2 made the file.
 #[test]
 fn a_backup_of_format_2_is_restored() {

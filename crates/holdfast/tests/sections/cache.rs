@@ -317,6 +317,33 @@ fn a_read_only_try_that_is_run_by_hand_refuses_each_destroyed_array_at_once() {
     assert_eq!(arrays.iter().position(|array| array.get(&mut section, 0).is_err()), Some(100));
 }
 
+/// The seals lie on pages that the try holds, so it remembers them without asking.
+#[test]
+fn a_seal_that_a_read_only_try_has_seen_counts_for_that_try_and_that_array_alone() {
+    let (cluster, space) = start();
+    let destroyer = attach_without_cache(&cluster);
+    let create = |section: &mut Section| {
+        let array = Array::<u64>::create(section, 4)?;
+        array.set(section, 0, &7).map(|()| array)
+    };
+    let [doomed, kept] = [(); 2].map(|()| destroyer.run(create).unwrap());
+    let mut section = space.begin_read_only().unwrap();
+    let hold = |section: &mut Section| {
+        [doomed, kept].iter().for_each(|it| section.read(it.addr(), &mut [0; 8]).unwrap());
+        assert!(section.as_async().pinned_page(doomed.addr()).is_some());
+    };
+    hold(&mut section);
+    assert_eq!(doomed.get(&mut section, 0), Ok(7));
+    destroyer.run(|section| doomed.destroy(section)).unwrap();
+    let heir = destroyer.run(create).unwrap();
+    assert_eq!(doomed.get(&mut section, 0), Ok(7), "the snapshot is from before");
+
+    section.retry().unwrap();
+    hold(&mut section);
+    assert_eq!([kept, heir].map(|it| it.get(&mut section, 0)), [Ok(7), Ok(7)]);
+    assert!(doomed.get(&mut section, 0).unwrap_err().to_string().contains("was destroyed"));
+}
+
 #[test]
 fn a_serial_costs_no_round_trip() {
     let (cluster, creator) = start();

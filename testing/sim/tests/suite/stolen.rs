@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use holdfast_known::known_race;
+use holdfast_known::{known_issue, known_race};
 use holdfast_sim::world::{Costs, Theft};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::{NodeId, Peer};
@@ -162,6 +162,18 @@ fn theft_that_wanders_among_crowded_machines_moves_no_home() {
     }
     let figures = fleet.run(15, None, |_| true);
     assert!(!figures.has_limped && figures.elections == 0, "{figures:?}");
+}
+
+/// This theft lasts, and costs the others a sixth of their sections.
+#[test]
+fn a_robbed_machine_among_crowded_ones_gives_up_its_homes() {
+    let mut fleet = Fleet::new(Shape { machines: 9, homes: 27, ..CROWDED });
+    fleet.run(5, None, |_| true);
+    fleet.world.steal(Peer::Node(4), Theft { percent: 75, stop: 20 * MILLI });
+    let figures = fleet.run(30, None, |machine| machine != 4);
+    assert!(figures.slowest <= 2 * SECOND, "{figures:?}");
+    let led = fleet.nodes_of(4).map(|node| led_by(&fleet.world, node)).sum::<u64>();
+    known_issue("robbed-among-crowded", "it keeps its homes", || assert_eq!(led, 0, "it keeps its homes"));
 }
 
 /// Their followers wait longer for them than for others.
