@@ -11,6 +11,7 @@ use holdfast_wire::message::{
     Acks, Decision, HomeReply, HomeRequest, Prepare, Read, RequestId, RootReply, RootRequest, Testimony, Vote,
 };
 use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Reading;
 use holdfast_wire::voucher::Voucher;
 use holdfast_wire::{HomeId, Message, Time};
@@ -57,6 +58,11 @@ pub fn read_in(envelope: &Envelope) -> Option<&Read> {
 
 pub fn is_read(envelope: &Envelope) -> bool {
     read_in(envelope).is_some()
+}
+
+/// A read asks for some of the page in which this offset lies.
+pub fn is_read_of(envelope: &Envelope, offset: u64) -> bool {
+    read_in(envelope).is_some_and(|read| read.extents.iter().any(|it| it.page == offset / PAGE_BYTES as u64))
 }
 
 /// A home answers a read with its bytes.

@@ -307,10 +307,7 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
     // The other pages of its run are read beside it.
-    forbid_repeats(&mut world, |it| match &it.message {
-        Message::ToHome(0, HomeRequest::Read(_, read), _) => read.extents.iter().any(|it| it.page == 1),
-        _ => false,
-    });
+    forbid_repeats(&mut world, |it| is_read_of(it, Z));
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
     world.deliver(&decision);
