@@ -13,3 +13,18 @@
 
 - **No call starves any more,** and the rate does not decay. But it is 4.2 times the old one by the medians, and 5.4 in the one quiet round, where the aim is 7. That is no more than before the executor's misses were cut.
 - **`trees` is warm after two seconds:** from the third on, no section took over 243 ms. Its first second still misses the 2 s.
+
+## After the cheaper executor
+`2e259782` against `3d4daf35`, likewise, on a host that took at most 3 s from any command. The runs in memory verified. For DISTANT the filter on the output cut off that field.
+
+| | | a second | median, ms | p99, ms | slowest, s |
+|---|---|---|---|---|---|
+| `queues --calls --seconds 12` | before | 5,252; 5,560; 4,625 | 128; 131; 158 | 8,389; 10,486; 29,622 | 17; 18; 43 |
+| | after | 25,907; 26,489; 25,810 | 186; 178; 186 | 467; 459; 459 | 1.2; 1.2; 1.7 |
+| cold `route`, 6 s, in memory | before | 835; 732; 544 | 147; 418; 401 | 12,059; 10,289; 10,420 | 12; 10; 11 |
+| | after | 536; 645; 712 | 313; 289; 430 | 10,093; 10,355; 9,961 | 10; 10; 10 |
+| `bench/box --seconds 5` in memory | before | 78,417; 83,419; 77,492 | 7.6; 7.2; 7.7 | 16; 14; 15 | 0.04; 0.04; 0.03 |
+| | after | 83,483; 84,758; 78,392 | 7.2; 7.1; 7.6 | 14; 14; 15 | 0.03; 0.04; 0.04 |
+
+Calls make 4.9 times the old rate. The old one is higher in so short a run, since it decays. `route` is 12% behind by the medians, within its spread.
+Taking out the warming at a run's second miss gave `route` 315, 202 and 395 against 268, 284 and 309, side by side on twelve busy cores each. That decides nothing.

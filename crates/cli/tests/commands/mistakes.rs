@@ -52,17 +52,25 @@ impl Stepped {
         Stepped::start(command(folder, words)).step_until(words, reached)
     }
 
-    fn step_until(mut self, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
+    fn step_until(mut self, words: &str, reached: impl FnMut() -> bool) -> Stepped {
+        if !self.gets_to(words, reached) {
+            panic!("`holdfast {words}` ended too soon: {:?}", std::io::read_to_string(&self.said));
+        }
+        self
+    }
+
+    /// False if it ends first.
+    fn gets_to(&mut self, words: &str, mut reached: impl FnMut() -> bool) -> bool {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             self.signal(Signal::STOP);
             self.await_stop();
             if reached() {
-                return self;
+                return true;
             }
             assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
             if self.command.0.try_wait().unwrap().is_some() {
-                panic!("`holdfast {words}` ended too soon: {:?}", std::io::read_to_string(&self.said));
+                return false;
             }
             self.step();
         }
@@ -91,15 +99,22 @@ impl Stepped {
         }
     }
 
-    /// The same, a millisecond at a time, with `meanwhile` after each.
-    pub fn slowly_until_it_says(folder: &Path, words: &str, part: &str, meanwhile: impl Fn()) -> Stepped {
-        let stepped = Stepped::start(command(folder, words));
+    /// The same, a millisecond at a time, with `meanwhile` after each. None if it succeeds without saying so.
+    pub fn slowly_until_it_says(
+        folder: &Path,
+        words: &str,
+        part: &str,
+        meanwhile: impl Fn(),
+    ) -> Option<Stepped> {
+        let mut stepped = Stepped::start(command(folder, words));
         let (said, mut text) = (stepped.said.try_clone().unwrap(), String::new());
-        stepped.step_until(words, || {
+        let has_said = stepped.gets_to(words, || {
             meanwhile();
             (&said).take(rustix::io::ioctl_fionread(&said).unwrap()).read_to_string(&mut text).unwrap();
             text.contains(part)
-        })
+        });
+        assert!(has_said || stepped.command.0.wait().unwrap().success(), "`holdfast {words}` failed: {text}");
+        has_said.then_some(stepped)
     }
 
     /// Runs it until just after it has made a file in `folder`, where nobody else may make one.
