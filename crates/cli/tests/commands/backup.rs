@@ -526,18 +526,25 @@ fn a_backup_ends_beside_a_program_that_is_faster() {
 
 #[test]
 fn the_command_slows_a_faster_program_down_and_ends() {
-    back_up_beside_a_rewriter(|cluster, made| {
-        let let_it_write = |blocks| {
-            let (began, before) = (Instant::now(), made.load(Ordering::Relaxed));
-            while made.load(Ordering::Relaxed) < before + blocks && began.elapsed() < TIMEOUT {
-                std::thread::sleep(Duration::from_millis(1));
+    let is_slowed = |blocks_per_step: u64| {
+        let mut is_slowed = false;
+        back_up_beside_a_rewriter(|cluster, made| {
+            let let_it_write = || {
+                let (began, before) = (Instant::now(), made.load(Ordering::Relaxed));
+                while made.load(Ordering::Relaxed) < before + blocks_per_step && began.elapsed() < TIMEOUT {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            };
+            let words = "backup --cluster cluster.toml --out saved";
+            if let Some(command) =
+                Stepped::slowly_until_it_says(cluster.folder(), words, "Slowing", let_it_write)
+            {
+                is_slowed = true;
+                assert!(command.wake());
             }
-        };
-        let words = "backup --cluster cluster.toml --out saved";
-        // On a busy machine the command's steps are longer. If it then keeps up, it needs no limit, so the program is made faster.
-        let slowed = [2, 8, 32, REWRITTEN_BLOCKS, REWRITTEN_BLOCKS].into_iter().find_map(|blocks| {
-            Stepped::slowly_until_it_says(cluster.folder(), words, "Slowing", || let_it_write(blocks))
         });
-        assert!(slowed.expect("no backup has slowed the program").wake());
-    });
+        is_slowed
+    };
+    // On a busy machine the command's steps are longer. If it then keeps up, it needs no limit, so the program is made faster.
+    assert!([2, 4, 8, 16, 32].into_iter().any(is_slowed), "no backup has slowed the program");
 }
