@@ -16,6 +16,7 @@ status: fixed
 
 A hidden root marks the spaces that have ever stored spare bytes, so others keep nothing. They pay one more lookup when a root gives up its layout.
 
-**What no record can follow.** A program of 0.3.0 frees the layout of a root that it removes. And bytes that a program carries in from a file or another space have no record here.
+**What remains.** A program of 0.3.0 frees the layout of a root that it removes. So does any program that knows no spare bytes, in a space that has stored none yet, and an old build may then store a copy from its own memory.
+Keeping a layout when it is stored, and not when its root goes, may close the first, and is untried. Bytes that a program carries in from a file or another space have no record here.
 
 **Test.** `a_field_keeps_its_meaning_when_its_root_is_gone`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).
