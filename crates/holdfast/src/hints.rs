@@ -17,10 +17,15 @@ pub(crate) const TIME_TO_SPLIT: Duration = Duration::from_millis(500);
 /// A node's address, and the random tag that tells it from all that have been there.
 pub(crate) type Link = [u64; 2];
 
+#[derive(PartialEq)]
 pub(crate) struct Hint {
     pub height: u8,
     /// In order, each child's first key and its link.
     pub entries: Vec<u8>,
+}
+
+fn bytes_of(hint: &Hint) -> usize {
+    hint.entries.capacity() + OVERHEAD_BYTES
 }
 
 #[derive(Default)]
@@ -68,7 +73,6 @@ impl Hints {
     }
 
     pub fn keep(&self, node: Link, hint: Arc<Hint>) {
-        let bytes_of = |hint: &Hint| hint.entries.capacity() + OVERHEAD_BYTES;
         let mut kept = self.kept.write().unwrap_or_else(PoisonError::into_inner);
         if kept.bytes > MAX_BYTES {
             *kept = Kept::default();
@@ -77,5 +81,10 @@ impl Hints {
         if let Some(former) = kept.nodes.insert(node, hint) {
             kept.bytes -= bytes_of(&former);
         }
+    }
+
+    pub fn forget(&self, node: Link) {
+        let mut kept = self.kept.write().unwrap_or_else(PoisonError::into_inner);
+        kept.bytes -= kept.nodes.remove(&node).map_or(0, |former| bytes_of(&former));
     }
 }

@@ -191,6 +191,22 @@ fn a_destroyed_map_is_refused_by_whoever_has_used_it() {
     }
 }
 
+/// The load's hints lead to freed leaves, just where it then puts its own blocks.
+#[test]
+fn a_load_does_not_keep_losing_to_itself_over_stale_hints() {
+    let (cluster, space) = start();
+    let (other, map) = (attach(&cluster), filled(&space, 20_000, 1));
+    assert_eq!(run(&other, |section| map.range(section, .., ALL)).len(), 20_000);
+    run(&space, |section| (0..20_000).try_for_each(|key| map.remove(section, &key).map(drop)));
+    let refill = |section: &mut Section| {
+        assert!(section.tries() < 20, "it keeps losing");
+        assert_eq!(map.get(section, &10_000)?, None);
+        map.insert_many(section, &Vec::from_iter((0..20_000).map(|key| (key, 1))))
+    };
+    other.load(refill).unwrap();
+    assert!(run(&space, |section| map.entries(section)).into_iter().eq((0..20_000).map(|key| (key, 1))));
+}
+
 #[test]
 fn a_snapshot_keeps_its_entries_while_the_map_is_reshaped() {
     let (_cluster, space) = start();

@@ -189,9 +189,13 @@ impl Tree {
             hint.entries = entries;
         }
         let hint = Arc::new(hint);
+        let hints = &section.space().0.hints;
         // A load's nodes are in the space before it commits, where nobody else may find them.
         if section.load.is_none() {
-            section.space().0.hints.keep(link, hint.clone());
+            hints.keep(link, hint.clone());
+        } else if hints.get(link).is_some_and(|kept| kept != hint) {
+            // It may lead to freed memory that the load then reserves, so that each try would lose to itself.
+            hints.forget(link);
         }
         Ok(Some(hint))
     }
