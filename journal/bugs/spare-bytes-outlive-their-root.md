@@ -12,11 +12,11 @@ status: fixed
 | A root that is set or recorded shares its new fields with all others. | It misses a root that the new build creates. It must also guess whether a struct of the same name is a migration. |
 | A root that is removed hands its fields on. | Every removal of a typed root would read all roots, in programs with no spare bytes too. A layout does not show which of its fields were spare. |
 | The space keeps a record for each struct, apart from the roots. | New stored state, for backups too. It cannot tell that the fields of a root which the new build creates are new. |
-| A layout that a root gives up stays, under a root with no address. | Chosen. The check across roots finds it unchanged, backups carry it, and removing that root forgets it. |
+| A layout that a root gives up stays, under a root with no address. | Tried. It left two ways: a program of 0.3.0 frees the layout of a root that it removes, and so does any program in a space that has stored no spare bytes yet, while an old build holds a copy in its memory. |
+| A layout is copied to such a root when it is stored, and an old build opens no root whose layout lacks a copy. | Chosen. A field leaves its root unnamed only through such a build, so it is on record by then, whoever removes the root. Backups carry the copy, and removing its root forgets it. |
 
-A hidden root marks the spaces that have ever stored spare bytes, so others keep nothing. They pay one more lookup when a root gives up its layout.
+A hidden root marks the spaces that have ever stored spare bytes, so others keep nothing. They pay one more lookup when a layout is stored.
 
-**What remains.** A program of 0.3.0 frees the layout of a root that it removes. So does any program that knows no spare bytes, in a space that has stored none yet, and an old build may then store a copy from its own memory.
-Keeping a layout when it is stored, and not when its root goes, may close the first, and is untried. Bytes that a program carries in from a file or another space have no record here.
+Bytes that a program carries in from a file or another space, or reads with no type, have no record here.
 
-**Test.** `a_field_keeps_its_meaning_when_its_root_is_gone`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).
+**Tests.** `a_field_keeps_its_meaning_when_its_root_is_gone`, `a_field_is_on_record_apart_from_its_root_from_the_start` and `an_old_build_takes_no_field_that_is_not_on_record`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).

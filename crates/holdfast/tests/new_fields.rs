@@ -171,6 +171,44 @@ fn a_field_keeps_its_meaning_when_its_root_is_gone() {
     archive::<with_all::Job>();
 }
 
+/// So it makes no difference who removes the root, though a program of 0.3.0 frees its layout.
+#[test]
+fn a_field_is_on_record_apart_from_its_root_from_the_start() {
+    let (_cluster, space) = start(1);
+    record::<with_cost::Shop>(&space).unwrap();
+    let find = |section: &mut Section| -> Result<bool> {
+        let json = block_on(section.as_async().root_get_layout(b"shop"))?.unwrap();
+        let name = format!("holdfast-fields-{:016x}", xxhash_rust::xxh3::xxh3_64(&json));
+        Ok(block_on(section.as_async().root_get_layout(name.as_bytes()))? == Some(json))
+    };
+    assert_eq!(space.run_read_only(find), Ok(true));
+}
+
+/// The space has stored no spare bytes, so nothing but the root says what the old build would carry away in its memory.
+#[test]
+fn an_old_build_takes_no_field_that_is_not_on_record() {
+    let cluster = Cluster::start(1, 2);
+    let attach = || Space::attach(cluster.cluster_file()).unwrap();
+    let (new, old) = (attach(), attach());
+    let job = with_all::Job { id: 1, cost: 2, rest: [3; 3] };
+    new.run(|section| section.root_or_create("shop", |_| Ok(job))).unwrap();
+    let undone = old.run(|section| {
+        section.record_layout::<first::Job>("shop")?;
+        section.root::<first::Job>("shop")?;
+        Err::<(), _>(holdfast::Error::Invalid("undone".into()))
+    });
+    assert!(undone.unwrap_err().to_string().contains("undone"));
+    assert!(open::<first::Job>(&old).unwrap_err().to_string().contains("call record_layout"));
+
+    record::<first::Job>(&old).unwrap();
+    let job = open::<first::Job>(&old).unwrap();
+    let copy = old.run_read_only(|section| section.load(job)).unwrap();
+    new.run(|section| section.root_set("shop", holdfast::Addr::NULL)).unwrap();
+    old.run(|section| section.root_or_create("shop", |_| Ok(copy))).unwrap();
+    let words = record::<with_price::Job>(&attach()).unwrap_err().to_string();
+    assert!(words.contains("`cost: u64`"), "{words}");
+}
+
 /// As C++17 shows none, and C++20 none for a bit-field. `cost` and `price` would then pass for one field.
 #[test]
 fn a_build_that_shows_no_name_for_its_new_field_is_refused() {

@@ -3,7 +3,7 @@
 //! A name's hash picks a slot and a path. A new name takes the first place on its path that is vacant, or whose root has been removed.
 //! No place becomes vacant again, so a lookup may stop at a vacant place. The eight places below a place make up one page.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
@@ -60,19 +60,9 @@ impl RootValue {
 pub(crate) struct Agreements {
     pairs: [AtomicU64; 32],
     count: AtomicU64,
-    has_seen_spare: AtomicBool,
 }
 
 impl Agreements {
-    /// Whether this attachment has met a type that sets bytes aside.
-    pub fn has_seen_spare(&self) -> bool {
-        self.has_seen_spare.load(Relaxed)
-    }
-
-    pub fn note_spare(&self) {
-        self.has_seen_spare.store(true, Relaxed);
-    }
-
     pub fn contains(&self, pair: u64) -> bool {
         self.pairs.iter().any(|known| known.load(Relaxed) == pair)
     }

@@ -27,7 +27,7 @@ use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
-    pub(super) heap: super::heap::TryState,
+    pub(crate) heap: super::heap::TryState,
     /// Set in the checking mode.
     pub(super) checks: Option<Box<Checks>>,
     /// Set if it may read at an earlier stamp than its own.

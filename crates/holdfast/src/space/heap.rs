@@ -35,6 +35,7 @@ pub(crate) struct TryState {
     pub(super) witnesses: Witnesses,
     /// Fixed at its first use, so that a collection agrees with its block even if the level rises meanwhile.
     era: Option<Era>,
+    pub(crate) has_kept_layout: bool,
 }
 
 impl TryState {
@@ -282,13 +283,12 @@ impl AsyncSection {
         roots::get(&self.books(), self, name).await
     }
 
-    /// Frees the old value's layout, unless the new one has it too, or the space keeps it.
+    /// Frees the old value's layout, unless the new one has it too.
     pub(crate) async fn replace_root(&mut self, name: &[u8], old: RootValue, new: RootValue) -> Result<()> {
         self.check_may_set_root()?;
         // After a salvage the block may be free already, or hold something else.
         if let Some(layout) = old.layout.filter(|_| old.layout != new.layout)
             && self.read_layout(layout).await?.is_some()
-            && !self.keep_layout(layout).await?
         {
             self.free_block(self.books().offset_of(Addr(layout.addr))).await?;
         }

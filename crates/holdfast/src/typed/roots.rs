@@ -267,6 +267,10 @@ impl AsyncSection {
             Some(layout) => layout,
             None => section.store_layout(name, of.layout).await?,
         };
+        if root.layout == Some(layout) {
+            let json = section.require_layout(name, layout).await?;
+            section.keep_layout(&json, true).await?;
+        }
         let tag = if root.layout.is_some() { root.tag } else { of.tag };
         section.replace_root(name, root, RootValue { tag, layout: Some(layout), ..root }).await
     }
@@ -339,26 +343,38 @@ impl AsyncSection {
     }
 
     /// Fails if this program has named bytes that the root still sets aside, since another build could name them otherwise.
+    /// Also if it sets bytes aside that only the root names, since it could carry them beyond that root's life.
     /// Opening does not record them, for it may be read-only, or be undone while the program keeps the pointer.
     async fn require_recorded(&mut self, name: &[u8], stored: StoredLayout, json: &[u8]) -> Result<()> {
         let pair = xxh3_64_with_seed(json, !stored.hash);
         if self.agreements().contains(pair) || xxh3_64(json) == stored.hash {
             return Ok(());
         }
-        let stored = self.require_layout(name, stored).await?;
-        let ours = self.parse_layout(json)?;
-        let stored = self.parse_layout(&stored)?;
-        let Some(owner) = ours.unrecorded_in(&stored) else {
-            self.require_one_meaning(name, &ours, &stored).await?;
+        let theirs = self.require_layout(name, stored).await?;
+        let (ours, theirs) = (self.parse_layout(json)?, self.parse_layout(&theirs)?);
+        let root = String::from_utf8_lossy(name);
+        let mut unrecorded = ours
+            .unrecorded_in(&theirs)
+            .map(|owner| format!("{owner} uses bytes that the root \"{root}\" still sets aside"));
+        if let (None, Some(owner)) = (&unrecorded, theirs.unrecorded_in(&ours))
+            && self.kept_layout(stored.hash).await?.is_none()
+        {
+            unrecorded =
+                Some(format!("this program sets bytes aside that {owner} uses under the root \"{root}\""));
+        }
+        if let Some(cause) = unrecorded {
+            let error = Error::Invalid(format!(
+                "{cause}: call record_layout for it first, so that no other build gives them another meaning. See \
+                 docs/guides/new-fields.md"
+            ));
+            return Err(self.refuse_by_reads(error).await);
+        }
+        self.require_one_meaning(name, &ours, &theirs).await?;
+        // A copy that this try has made may yet be undone.
+        if !self.heap.has_kept_layout {
             self.agreements().insert(pair);
-            return Ok(());
-        };
-        let error = Error::Invalid(format!(
-            "{owner} uses bytes that the root \"{}\" still sets aside: call record_layout for it first, so that no other \
-             build gives them another meaning. See docs/guides/new-fields.md",
-            String::from_utf8_lossy(name)
-        ));
-        Err(self.refuse_by_reads(error).await)
+        }
+        Ok(())
     }
 
     /// A layout that has none is remembered by its hash.
@@ -370,9 +386,6 @@ impl AsyncSection {
         let layout = self.parse_layout(json)?;
         if let Some(refusal) = layout.unnamed_beside_spare() {
             return Err(self.fail(Error::Invalid(refusal)));
-        }
-        if layout.has_spare() {
-            self.agreements().note_spare();
         }
         let doubt = layout.doubt();
         if doubt.is_none() {
@@ -449,9 +462,12 @@ impl AsyncSection {
 
     async fn store_layout(&mut self, name: &[u8], json: &[u8]) -> Result<StoredLayout> {
         self.check_may_set_root()?;
-        if self.parse_layout(json)?.has_spare() {
-            self.begin_keeping_layouts().await?;
-        }
+        let has_spare = self.parse_layout(json)?.has_spare();
+        self.keep_layout(json, has_spare).await?;
+        self.write_layout(name, json).await
+    }
+
+    pub(super) async fn write_layout(&mut self, name: &[u8], json: &[u8]) -> Result<StoredLayout> {
         let addr = self.alloc(json.len(), self.near_root(name)).await?;
         self.write(addr, json)?;
         Ok(StoredLayout { addr: addr.0, len: json.len() as u64, hash: xxh3_64(json) })
