@@ -22,6 +22,7 @@ Leaders had such a limit for streams already, but it holds back for good a try o
 Holding log entries back was considered first. It bounds no rate, since each entry then takes all that is in flight.
 
 A read-only key must not hold programs up, so the single file has the limit only with the operator's file.
+A file that hung kept the limit on for good. So the command lifts it after 10 s with nothing copied, and sets it again with the next round.
 
 ## Restoring
 | question | answer |

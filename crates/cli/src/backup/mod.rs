@@ -129,7 +129,15 @@ fn write_file(cluster: &ClusterOption, file: &Path) -> anyhow::Result<()> {
     // The system's temporary folder may be small, or in memory.
     _ = tempfile::env::override_temp_dir(folder);
     let trickle = Trickle::new(draft.as_file());
-    let take = |limit: Option<&dyn Fn(u64)>| backup::take_limiting(&space, trickle, &meter("copied"), limit);
+    let show = meter("copied");
+    let take = |brake: Option<&brake::Brake>| {
+        let Some(brake) = brake else { return backup::take(&space, trickle, &show) };
+        let progress = |done, all| {
+            brake.note_progress();
+            show(done, all);
+        };
+        backup::take_limiting(&space, trickle, &progress, Some(&|rate| brake.limit(rate)))
+    };
     let summary = brake::with_brake(&cluster.load()?, take).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;
     publish(draft, &path, folder, replaced).with_context(cannot_write)?;
