@@ -3,6 +3,7 @@
 
 mod library;
 mod queues;
+mod trees;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
