@@ -128,6 +128,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [rack-linked](runs/rack-linked.md): busy queues and trees on 16 machines, beside `rewrite`
 - [thousand](runs/thousand.md): where a machine's core goes among 1,000 nodes, and a faulty run there
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
+- [final-clusters](runs/final-clusters.md): release 0.4 on 16, 64 and 250 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat
 - [earlier-figures](runs/earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
