@@ -2,6 +2,7 @@
 
 mod calls;
 mod faults;
+mod full;
 mod idle;
 mod sync;
 

@@ -11,15 +11,24 @@ fn largest_node(space: &Space) -> u64 {
 
 /// Appends keys. The section loses a try on each bucket, to another attachment.
 fn fight(spaces: &[Space; 2], map: OrderedMap<u32, [u64; WORDS]>, model: &mut Model<WORDS>) {
-    let key = model.last_key_value().map_or(0, |(key, _)| key + 1);
-    let mut loser = spaces[key as usize % 2].begin().unwrap();
+    fight_by(spaces, map, model, |key| key)
+}
+
+fn fight_by<K: OrderedKey, const WORDS: usize>(
+    spaces: &[Space; 2],
+    map: OrderedMap<K, [u64; WORDS]>,
+    model: &mut Model<WORDS>,
+    key_of: fn(u32) -> K,
+) {
+    let nth = model.last_key_value().map_or(0, |(nth, _)| nth + 1);
+    let (key, value) = (key_of(nth), [u64::from(nth); WORDS]);
+    let mut loser = spaces[nth as usize % 2].begin().unwrap();
     map.get(&mut loser, &key).unwrap();
-    run(&spaces[1 - key as usize % 2], |section| map.insert(section, &key, &[0; WORDS]));
-    let value = [u64::from(key); WORDS];
+    run(&spaces[1 - nth as usize % 2], |section| map.insert(section, &key, &[0; WORDS]));
     while map.insert(&mut loser, &key, &value).and_then(|_| loser.commit()).is_err() {
         loser.retry().unwrap();
     }
-    model.insert(key, value);
+    model.insert(nth, value);
 }
 
 #[test]
@@ -118,4 +127,56 @@ fn a_full_space_refuses_inserts_into_a_wide_leaf_and_lets_it_be_emptied() {
         run(space, |section| map.destroy(section));
         assert_eq!(allocated(space), before);
     }
+}
+
+/// Whatever a removal frees is taken at once. Long keys make the index tall, and its nodes are soon full.
+fn empties_in_a_space_that_stays_full(arrange: fn(&mut [u32])) {
+    let cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 32 << 20);
+    let spaces = [attach(&cluster), attach(&cluster)];
+    let (space, key_of) = (&spaces[0], |nth| [nth; 120]);
+    let (map, mut model) = (run(space, OrderedMap::create), Model::<1>::new());
+    let narrow = largest_node(space);
+    while largest_node(space) < narrow * 16 {
+        (0..4).for_each(|_| fight_by(&spaces, map, &mut model, key_of));
+    }
+    let mut ballast = BTreeSet::new();
+    let mut fill =
+        |len| ballast.extend(std::iter::from_fn(|| space.run(|it| it.alloc(len as usize, Addr::NULL)).ok()));
+    [1 << 20, narrow].into_iter().for_each(&mut fill);
+    // The wide leaf ends up with more entries than the ordinary leaves that fit in its place would take.
+    let top = *model.last_key_value().unwrap().0;
+    for nth in top + 1..top + 700 {
+        match space.run(|section| map.insert(section, &key_of(nth), &[1])) {
+            Err(Error::NoSpace(_)) => {}
+            old => assert_eq!(old, Ok(model.insert(nth, [1]))),
+        }
+    }
+    let mut order = Vec::from_iter(model.keys().copied());
+    arrange(&mut order);
+    for (round, batch) in order.chunks(8).enumerate() {
+        let removed = space.run(|it| batch.iter().map(|&nth| map.remove(it, &key_of(nth))).collect());
+        assert_eq!(removed, Ok(Vec::from_iter(batch.iter().map(|nth| model.remove(nth)))));
+        fill(narrow);
+        if round % 16 == 0 {
+            let entries = run(&spaces[1], |section| map.entries(section));
+            assert!(entries.into_iter().eq(model.iter().map(|(&nth, &value)| (key_of(nth), value))));
+        }
+    }
+    assert_eq!(run(space, |section| map.allocations(section)), [map.addr()]);
+    assert_eq!(&allocated(space) - &ballast, BTreeSet::from([map.addr()]));
+}
+
+#[test]
+fn ascending_removals_need_no_room() {
+    empties_in_a_space_that_stays_full(|_| ());
+}
+
+#[test]
+fn descending_removals_need_no_room() {
+    empties_in_a_space_that_stays_full(<[u32]>::reverse);
+}
+
+#[test]
+fn scattered_removals_need_no_room() {
+    empties_in_a_space_that_stays_full(|order| order.sort_by_key(|nth| nth.wrapping_mul(0x9e37_79b9)));
 }

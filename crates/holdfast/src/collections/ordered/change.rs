@@ -1,6 +1,6 @@
 //! Changing a node's entries, and splitting and merging nodes.
 //!
-//! All reshaping is one step, [`Tree::rebuild`]: it deals sorted entries out over as many nodes as they need. That splits a full
+//! All reshaping is one step, [`Tree::deal`]: it deals sorted entries out over as many nodes as they need. That splits a full
 //! node, loads in bulk, and merges or evens out two neighbours. The parent then gains or loses entries as any node does.
 
 use std::hash::BuildHasher;
@@ -8,12 +8,12 @@ use std::ops::Range;
 
 use rustc_hash::FxBuildHasher;
 
-use super::node::{Bucket, Level, Node, Tree, addr_of, link_in, width_of};
+use super::node::{Bucket, Level, Node, Tree, addr_of, link_in, new_link, width_of};
 use super::order::{Key, after, before};
 use super::search::Part;
 use crate::collections::handle::damaged;
 use crate::hints::TIME_TO_SPLIT;
-use crate::{AsyncSection, Error, Result};
+use crate::{Addr, AsyncSection, Error, Result};
 
 /// A rebuilt node has room for a few more entries in every bucket.
 fn full_share(level: Level) -> usize {
@@ -178,41 +178,48 @@ impl Tree {
     ) -> Result<Vec<u8>> {
         let mut room = self.vacate(section, node.link).await?;
         loop {
-            let level = self.level(node.height);
-            let last_width = if let (Shares::Full(width), 0) = (shares, node.height) { width } else { 0 };
-            // Keys that are on their way lie a little below the highest, and must find the wide leaf too.
-            let kept = if last_width == 0 { 0 } else { self.wide_level(0, last_width).capacity() / 8 };
-            let (mut rest, mut links, mut first) = (&entries[..], Vec::new(), node.first.clone());
-            loop {
-                let count = rest.len() / level.entry_bytes;
-                let is_wide = kept > 0 && count <= kept + full_share(level) / 2 && first != node.first;
-                let width = if is_wide { last_width } else { 0 };
-                let share = match shares {
-                    Shares::Even => count.div_ceil(count.div_ceil(full_share(level)).max(1)),
-                    Shares::Full(_) if is_wide => count,
-                    Shares::Full(_) => count.min(full_share(level)),
-                };
-                let (body, packed) =
-                    self.pack(self.wide_level(node.height, width), &rest[..share * level.entry_bytes]);
-                rest = &rest[packed * level.entry_bytes..];
-                let next = rest.get(..self.key_bytes).map(Key::from_slice);
-                let last =
-                    next.as_deref().map_or(Some(node.last.clone()), before).ok_or_else(|| unsorted(&node))?;
-                let may_stay = width_of(node.link) == 0 && (node.link != self.root || next.is_none());
-                let stays = may_stay && first == node.first;
-                let link = if stays { node.link } else { self.allocate(section, width, &mut room).await? };
-                let part = Node { link, height: node.height, first, last };
-                self.write(section, &part, body)?;
-                if !stays {
+            let mut links = Vec::new();
+            for (mut part, body) in self.deal(&node, &entries, shares)? {
+                if addr_of(part.link).is_null() {
+                    part.link = self.allocate(section, width_of(part.link), &mut room).await?;
                     links.extend(part.entry());
                 }
-                let Some(next) = next else { break };
-                first = next;
+                self.write(section, &part, body)?;
             }
             if node.link != self.root || links.is_empty() {
                 return Ok(links);
             }
             (node, entries) = (self.root_at(node.height.wrapping_add(1)), links);
+        }
+    }
+
+    /// The nodes that would hold these entries in this one's place, with their bodies. A new one's link has only its width so far.
+    fn deal(&self, node: &Node, entries: &[u8], shares: Shares) -> Result<Vec<(Node, Vec<u8>)>> {
+        let level = self.level(node.height);
+        let last_width = if let (Shares::Full(width), 0) = (shares, node.height) { width } else { 0 };
+        // Keys that are on their way lie a little below the highest, and must find the wide leaf too.
+        let kept = if last_width == 0 { 0 } else { self.wide_level(0, last_width).capacity() / 8 };
+        let (mut rest, mut parts, mut first) = (entries, Vec::new(), node.first.clone());
+        loop {
+            let count = rest.len() / level.entry_bytes;
+            let is_wide = kept > 0 && count <= kept + full_share(level) / 2 && first != node.first;
+            let width = if is_wide { last_width } else { 0 };
+            let share = match shares {
+                Shares::Even => count.div_ceil(count.div_ceil(full_share(level)).max(1)),
+                Shares::Full(_) if is_wide => count,
+                Shares::Full(_) => count.min(full_share(level)),
+            };
+            let (body, packed) =
+                self.pack(self.wide_level(node.height, width), &rest[..share * level.entry_bytes]);
+            rest = &rest[packed * level.entry_bytes..];
+            let next = rest.get(..self.key_bytes).map(Key::from_slice);
+            let last =
+                next.as_deref().map_or(Some(node.last.clone()), before).ok_or_else(|| unsorted(node))?;
+            let may_stay = width_of(node.link) == 0 && (node.link != self.root || next.is_none());
+            let link = if may_stay && first == node.first { node.link } else { [width.into(), 0] };
+            parts.push((Node { link, height: node.height, first, last }, body));
+            let Some(next) = next else { return Ok(parts) };
+            first = next;
         }
     }
 
@@ -262,14 +269,70 @@ impl Tree {
         };
         let mut entries = self.read_entries(section, &left).await?;
         entries.extend(self.read_entries(section, &right).await?);
+        let (both, is_empty) = (Node { last: right.last.clone(), ..left }, entries.is_empty());
+        let parts = self.deal(&both, &entries, Shares::Even)?;
+        let [(_, body)] = &parts[..] else { return self.even_out(section, parent, &right, parts).await };
         Box::pin(self.take(section, &parent, &right.first)).await?.ok_or_else(|| unsorted(&parent))?;
         section.free(addr_of(right.link)).await?;
-        let links = self.rebuild(section, Node { last: right.last, ..left }, entries, Shares::Even).await?;
-        if links.is_empty() {
-            Box::pin(self.shrink(section, key, above)).await
-        } else {
-            self.put_all(section, above, links).await
+        self.write(section, &both, body.clone())?;
+        Box::pin(self.shrink(section, key, above)).await?;
+        // The neighbour was left empty for want of room, and so may the next have been.
+        if is_empty { Box::pin(self.shrink(section, key, height)).await } else { Ok(()) }
+    }
+
+    /// Puts `parts` in the place of `right` and its left neighbour.
+    ///
+    /// A removal must work in a full space. So all new nodes, those of the index too, lie in the memory that `right` has now. If they
+    /// do not fit there, nothing changes, and a later removal finds fewer entries. A load cannot reuse memory, and allocates instead.
+    async fn even_out(
+        &self,
+        section: &mut AsyncSection,
+        mut parent: Node,
+        right: &Node,
+        mut parts: Vec<(Node, Vec<u8>)>,
+    ) -> Result<()> {
+        let (start, len) = self.whole(right.link);
+        let mut room = (start.0..start.0 + len as u64).step_by(self.node_bytes).map(Addr);
+        let (mut planned, mut taken) = (Vec::new(), Vec::new());
+        let mut siblings = self.read_entries(section, &parent).await?;
+        let gone = right.entry();
+        let nth = siblings.chunks_exact(gone.len()).position(|entry| entry == gone);
+        let nth = nth.ok_or_else(|| unsorted(&parent))?;
+        siblings.drain(nth * gone.len()..(nth + 1) * gone.len());
+        loop {
+            let mut links = Vec::new();
+            for (part, _) in parts.iter_mut().filter(|(part, _)| addr_of(part.link).is_null()) {
+                part.link = if section.load.is_some() {
+                    self.allocate(section, 0, &mut (0..0)).await?
+                } else {
+                    let Some(addr) = room.next() else { return Ok(()) };
+                    taken.push(addr);
+                    new_link(addr, 0)
+                };
+                links.extend(part.entry());
+            }
+            planned.append(&mut parts);
+            let level = self.level(parent.height);
+            let entries = self.merged(level, &siblings, &links);
+            let (body, packed) = self.pack(level, &entries);
+            if packed * level.entry_bytes == entries.len() {
+                planned.push((parent, body));
+                break;
+            }
+            parts = self.deal(&parent, &entries, Shares::Even)?;
+            let above = parent.height.wrapping_add(1);
+            if parent.link == self.root {
+                (parent, siblings) = (self.root_at(above), Vec::new());
+            } else {
+                parent = self.locate(section, &right.first, above, Part::Whole).await?;
+                siblings = self.read_entries(section, &parent).await?;
+            }
         }
+        section.free(start).await?;
+        for addr in taken {
+            section.alloc_at(addr, self.node_bytes).await?;
+        }
+        planned.into_iter().try_for_each(|(node, body)| self.write(section, &node, body))
     }
 
     /// A root with one child takes that one's place.

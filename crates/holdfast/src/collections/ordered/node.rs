@@ -78,6 +78,10 @@ pub(super) fn width_of([addr, _]: Link) -> u8 {
     addr as u8 & MAX_WIDTH
 }
 
+pub(super) fn new_link(addr: Addr, width: u8) -> Link {
+    [addr.0 | u64::from(width), chance::unshared().max(1)]
+}
+
 pub(super) fn link_in(entry: &[u8]) -> Link {
     bytemuck::pod_read_unaligned(&entry[entry.len() - LINK_BYTES..])
 }
@@ -287,7 +291,7 @@ impl Tree {
             *room = 0..0;
             section.alloc(len, Addr::NULL).await?
         };
-        Ok([addr.0 | u64::from(width), chance::unshared().max(1)])
+        Ok(new_link(addr, width))
     }
 }
 
