@@ -1,9 +1,11 @@
 """A node runs for 10 ms of every 100, as under a CPU quota with Linux's default period. It must hand over its homes within seconds.
-In the control it runs for 10 ms of every 80."""
+In the control it runs for 10 ms of every 80.
+A node is judged against its peers, so the case has the cores to itself. `throttled-among-crowded` shares them."""
 import threading
 from contextlib import suppress
 from lab import *
 
+SHARE = 1
 
 
 def main(turn: int) -> None:
