@@ -29,7 +29,7 @@ Rates that say "about" are scaled from 4 and from 20 machines that logged every 
 - **Nine tenths of a section passed before its first read returned.** The windows were shut, since some home was always late. But with no window at all the rate was no better, since the cores were full.
 - **About three elections a second** had no fault behind them. Most were hand-overs by [the rule about stolen time](../decisions/one-verdict.md).
 - **The 1,552 connections of 0.3.0's run were not ours.** The machines' tunnel holds 1,494. The four nodes had 79 ends, of which 39 were busy.
-- **The benchmark's own barriers are slow.** When 250 programs each allocated at once, one took 52 s, and the last beats took 70 s in all.
+- **The benchmark's own barriers are slow.** When 250 programs each allocated at once, [one took 52 s](../bugs/first-blocks-take-turns.md), and the last beats took 70 s in all.
 
 ## The second draw
 The hosts took 7% of the mean machine's time, and 64% of the worst one's. The code was `918bd3cb` with [switches](../trials/thousand-switches.patch), no limit by losses, and no profile.

@@ -242,6 +242,38 @@ fn threads_that_free_each_others_blocks_seldom_conflict() {
     }
 }
 
+/// New processes allocate one block each, with all their tries open at once. Returns how many tries the last one needs.
+fn tries_for_first_blocks(processes: usize, len: u64) -> u32 {
+    let cluster = Cluster::new(128 << 30, 12);
+    let mut waiting: Vec<_> = (0..processes).map(|_| cluster.process()).collect();
+    let mut tries = 0;
+    while !waiting.is_empty() {
+        tries += 1;
+        let mut open = Vec::new();
+        for process in waiting.drain(..) {
+            let mut attempt = cluster.begin(&process);
+            attempt.alloc(len, None).unwrap();
+            open.push((process, attempt));
+        }
+        for (process, attempt) in open {
+            if !attempt.memory.commit() {
+                attempt.allocator.abandon();
+                waiting.push(process);
+            }
+        }
+    }
+    assert_eq!(cluster.blocks().len(), processes);
+    tries
+}
+
+#[test]
+fn the_first_large_blocks_of_many_processes_are_allocated_side_by_side() {
+    let tries = tries_for_first_blocks(32, 40_000);
+    holdfast_known::known_issue("first-blocks-take-turns", "they take turns", || {
+        assert!(tries <= 8, "they take turns: the last needed {tries} tries");
+    });
+}
+
 /// Uses the second half of so many runs, from the first on.
 fn with_holes(space_bytes: u64, runs: u64) -> Cluster {
     let cluster = Cluster::new(space_bytes, 3);
