@@ -16,6 +16,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 | [Each line has a time, and old versions are kept apart](decisions/versions.md), so slow writers and long readers do not hurt each other. | current, but every replica now keeps the versions |
 | [A restarted node never trusts its disk](decisions/restarts.md), and asks its peers. | superseded by the next |
 | [Each start of a node is admitted through the log](decisions/incarnations.md), so old disks and twins cannot vote. | current |
+| [Data beyond the memory stays on disk](decisions/cold-pages.md), as checkpoints and patches. | current |
 | [Replicas that differ halt their group](decisions/halting.md), and none is outvoted. | current |
 | [A node has one log](decisions/log.md) for all its groups, and [checkpoints are streams](decisions/checkpoints.md). | current |
 | [Large clusters route through cells](decisions/cells.md), since a packet costs more than a message. | current |
@@ -126,7 +127,8 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [overload](decisions/overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [linked-data-in-turn](runs/linked-data-in-turn.md): busy queues and cold trees on DISTANT, in turn with release 0.3.0
 - [rack-linked](runs/rack-linked.md): busy queues and trees on 16 machines, beside `rewrite`
-- [thousand](runs/thousand.md): where a machine's core goes among 1,000 nodes, and a faulty run there
+- [large-data-on-16](runs/large-data-on-16.md): cold pages, backups and restores on 16 machines
+- [runs-thousand](runs/thousand.md): where a machine's core goes among 1,000 nodes, and a faulty run there
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [final-clusters](runs/final-clusters.md): release 0.4 on 16, 64 and 250 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit

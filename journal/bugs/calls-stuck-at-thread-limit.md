@@ -15,4 +15,4 @@ status: fixed
 In the simulator: `the_calls_of_a_process_that_cannot_volunteer_all_come_back` and `a_recalled_call_either_comes_back_or_takes_effect`. The case that showed it now has 423 calls succeed in 12 s, and none fail. With one spare thread, 737 succeed and none fail.
 
 **Cost.** None for a process that can start threads. One that cannot is still slow on a busy line: it does not remember the failure, so each call that is sent waits for the home's question and the next poll.
-The home asks one compute node every 0.2 s, so by reading, a dozen or more that all cannot start threads would wait for over 2 s. That was staged later, and is open: [many-programs-at-thread-limit](many-programs-at-thread-limit.md).
+The home asks one compute node every 0.2 s, so by reading, a dozen or more that all cannot start threads would wait for over 2 s. That was staged and fixed later: [many-programs-at-thread-limit](many-programs-at-thread-limit.md).

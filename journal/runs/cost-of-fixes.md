@@ -1,4 +1,4 @@
-# What the last round's fixes cost
+# What the fixes of the known faults cost
 Each bug's own file has its cost. This entry has the speed, which was measured for all the fixes together, and the costs that a user meets first.
 
 ## Speed

@@ -1,4 +1,4 @@
-# Second readings of the last round's fixes
+# Second readings of the fixes
 Someone who had not written them tried to break the fixes of each area. This entry has what they tried, and what they left out. Each bug that they found has a file of its own,
 and their verdicts on changed tests are in [checks](checks.md#the-last-rounds-changed-tests).
 
