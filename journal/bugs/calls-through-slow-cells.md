@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: With cells whose nodes can afford a packet only every 3 to 5 ms, calls and sections that share a few lines can take 2 to 4.5 s. It takes a single fault, or none if several keys or builds share those lines.
+summary: With cells whose nodes can afford a packet only every 3 to 5 ms, calls and sections that share a few lines can take 2 to 4.5 s. It takes a single fault, or none if several keys or builds share those lines. 27 real nodes in cells, on four crowded cores, took up to 3.1 s.
 workaround: Spread the work over more lines, or do without cells.
 tests: [`so_do_two_loads_whose_executors_share_their_lines`](../../testing/sim/tests/suite/seeds.rs)
 ---
@@ -32,6 +32,18 @@ So it is a sum of bounded waits, like [plain-beside-callers](plain-beside-caller
 **Why it is open.** No single wait is at fault, and each is counted in round trips, which the rationing makes long.
 
 **Test.** `seeds::calls_beside_sections_keep_the_bound_through_slow_cells` demands the bound of eight variants of each of the four seeds. It is expected to fail, and is marked as [plain-beside-callers](plain-beside-callers.md), since its load mixes calls and sections.
+
+## On real processes
+A [check](../runs/checks-0.4-speed.md#cells) of 27 nodes in a cube missed the bound twice. We ran its command again, on four cores beside compilers, on a machine whose load was over 100 on 32. Every run kept its data, one order and true outcomes.
+
+| | the slowest section of each run, in s |
+|---|---|
+| `37a14dbd` | 3.05, 2.97, 2.14 |
+| the same, with `--callers 0 --threads 8` | 2.00, 2.27 |
+| 0.3.0 | 1.65, 3.19 |
+
+So both releases miss it there. In the first run, the slow calls that we read were nearly all about one busy line, and each took 10 to 26 steps in its executor, as in the simulator.
+The other runs' slow sections had up to four tries of over half a second each, as in [few-busy-lines](few-busy-lines.md). They were not traced further.
 
 ## What was tried
 Two more loads have the same cause. Seed 887032068 of `--calls --regime calm` has four executors, of two builds and two keys, on the same lines. Seed 887505026 of `--cells --calls` has two on four registers, at round trips of 40 to 100 ms.

@@ -32,7 +32,7 @@ These ran on four cores of a machine whose load was over 100 on 32, beside compi
 | run | result |
 |---|---|
 | chaos, 9 nodes in 3 cells: each fault of gateways and relays, a cut link of the grid, a paused cell, a late leader, a restart of all, and mayhem | Passed, with 87,885 commits. The slowest section took 1.5 s. |
-| chaos, 27 nodes in a cube: five of those faults | Saved, one order and true outcomes held, with 25,764 commits. **It failed the 2 s twice:** 2.37 s in the first seconds, with no fault, and 2.01 s as a cut relay came back. Neither was traced or run again. |
+| chaos, 27 nodes in a cube: five of those faults | Saved, one order and true outcomes held, with 25,764 commits. **It failed the 2 s twice:** 2.37 s in the first seconds, with no fault, and 2.01 s as a cut relay came back. [Later runs](../bugs/calls-through-slow-cells.md#on-real-processes) missed it too. |
 | `--hot-homes` in cells, offered twenty times what it could do, with kills | Verified. No home stood still for over 0.16 s. |
 | `--hot-homes --zipf 0.9` in cells, 2,000 threads | Verified. No home stood still for over 0.08 s. Half of the sections took over 2.5 s, at 1,200 a second. |
 
