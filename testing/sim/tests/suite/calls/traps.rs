@@ -643,6 +643,26 @@ fn and_one_whose_caller_was_fenced_between_the_two() {
     assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0), "a third executor has run the call");
 }
 
+/// Its link to the witness comes back before the one on which it hears of its own fence.
+#[test]
+fn a_call_that_has_outlived_no_executor_is_not_declined_after_its_caller_was_cut_off() {
+    let (mut world, _, caller, _) = warm_stage();
+    let epoch = world.perform(caller, async |program| program.shared().epoch().unwrap());
+    let links = world.isolate(&[caller]);
+    let job = send(&mut world, caller);
+    await_fence(&mut world, epoch);
+    world.run_for(2 * SECOND);
+    world.intercept(move |it| it.to == caller && matches!(it.message, Message::FromRoot(..)));
+    world.mend(&links);
+    world.run_for(300 * MILLI);
+    world.stop_intercepting().iter().for_each(|news| world.deliver(news));
+    let answer = world.finish(job);
+    known_issue("returning-caller-holds-line", "the call was declined", || {
+        assert!(answer != Ok(None), "the call was declined");
+    });
+    assert!(matches!(answer, Ok(None | Some(2))), "{answer:?}");
+}
+
 #[test]
 fn no_second_executor_gets_a_call_until_its_caller_has_counted_the_first() {
     let (mut world, first, caller, _) = warm_stage();
