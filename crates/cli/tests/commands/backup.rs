@@ -279,6 +279,7 @@ fn a_field_whose_root_is_gone_keeps_its_meaning_through_a_backup() {
     let space = attach(source.folder());
     let copy = |section: &mut holdfast::Section| {
         section.root_or_create("job", |_| Ok(with_cost::Job { id: 1, cost: 7 }))?;
+        section.record_layout::<first::Job>("job")?;
         let job = section.root::<first::Job>("job")?.unwrap();
         section.root_or_create("archive", |section| section.load(job))?;
         section.free(job.addr())?;
