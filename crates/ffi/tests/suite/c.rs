@@ -25,6 +25,12 @@ fn sections() {
 }
 
 #[test]
+fn a_struct_gains_a_field() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "new_fields"), &[]);
+}
+
+#[test]
 fn the_header_compiles_under_the_oldest_standards() {
     for (compiler, language) in [("gcc", "-std=c89 -xc"), ("g++", "-std=c++98 -xc++")] {
         let mut command = Command::new(compiler);

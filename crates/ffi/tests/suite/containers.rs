@@ -51,6 +51,21 @@ fn a_snapshot_read_is_no_part_of_the_section_around_it() {
     run_in_each_build("snapshot_reads");
 }
 
+#[test]
+fn snapshot_reads_agree_with_a_model_while_programs_and_nodes_are_killed() {
+    let mut cluster = Cluster::start(3, 3);
+    let binary = build(&cluster, "g++ -O2 -std=c++20", "snapshot_kills");
+    let mut program = Running::start(&cluster, &binary, "killed_programs_agree_with_a_model");
+    for node in 0..3 {
+        program.on("kill a node", |_| cluster.kill(node));
+        program.on("start it again", |_| {
+            cluster.start_node(node);
+            cluster.wait_healthy();
+        });
+    }
+    program.finish();
+}
+
 fn run_limit(case: &str) {
     let cluster = Cluster::start(1, 2);
     let binary = build(&cluster, "g++ -O0", "limits");
