@@ -44,6 +44,17 @@ The trial's dispatch loop ran on New York's roads with a queue of 512 shards, be
 A later check took a user's loop on New York's roads, with 50,000 shipments in a sharded queue, on three nodes and four shared cores, once. The feed kept its 20 commits a second beside 256 workers.
 The claims of a killed and of a stopped worker were back after 3.0 and 3.1 s. Through 34 kills and 38 pauses of workers, and 13 kills and 15 pauses of nodes, no shipment was completed twice for one push, and each was queued once at the end. 33 late completions were refused.
 
+The same check ran on the release build of `37a14dbd`, with other work on its four cores. A fault came every 2 s, so they overlapped: 34 kills and 35 pauses of workers, and 12 kills and 19 pauses of nodes.
+None of 76,120 confirmed completions was repeated or lost, and 322 late ones were refused. A lost worker's claims were back after 3.3 s at the median, and within 5 s in 68 cases of 69. The other took 5.02 s, as seen by a program that looked every 100 ms.
+
+| beside 256 workers that | the feed's commits a second, of 20 |
+|---|---|
+| claim, search and complete | 18.4, 18.0, 20.0 |
+| search by `snapshot_read` in one section | 20.0, 20.0, 20.0 |
+| search in their writing section | 0.3 |
+
+The workers made only 150 to 300 dispatches a second in all three forms. The cores were shared, so that cannot be compared with the rates above.
+
 `holdfast bench queue --threads 64` made 5,442, 3,349 and 3,034 a second with a pop and a push in one section. With `--claims`, which takes two sections, it made 2,417, 2,313 and 2,156.
 The freight solver's rate was not measured before and after it took up claims.
 
