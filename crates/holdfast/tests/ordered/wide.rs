@@ -129,15 +129,23 @@ fn a_full_space_refuses_inserts_into_a_wide_leaf_and_lets_it_be_emptied() {
     }
 }
 
-/// Whatever a removal frees is taken at once. Long keys make the index tall, and its nodes are soon full.
-fn empties_in_a_space_that_stays_full(arrange: fn(&mut [u32])) {
+/// Whatever a removal frees is taken at once. Keys are long, so an index node has room for only 36 links.
+fn empties_in_a_space_that_stays_full(least_nodes: usize, arrange: fn(&mut [u32])) {
     let cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 32 << 20);
     let spaces = [attach(&cluster), attach(&cluster)];
     let (space, key_of) = (&spaces[0], |nth| [nth; 120]);
     let (map, mut model) = (run(space, OrderedMap::create), Model::<1>::new());
     let narrow = largest_node(space);
+    run(space, |section| map.insert(section, &key_of(10_000), &[0]));
+    model.insert(10_000, [0]);
     while largest_node(space) < narrow * 16 {
         (0..4).for_each(|_| fight_by(&spaces, map, &mut model, key_of));
+    }
+    while allocated(space).len() < least_nodes {
+        let first = *model.first_key_value().unwrap().0;
+        let batch = Vec::from_iter((first - 16..first).map(|nth| (key_of(nth), [2])));
+        run(space, |section| map.insert_many(section, &batch));
+        model.extend((first - 16..first).map(|nth| (nth, [2])));
     }
     let mut ballast = BTreeSet::new();
     let mut fill =
@@ -168,15 +176,16 @@ fn empties_in_a_space_that_stays_full(arrange: fn(&mut [u32])) {
 
 #[test]
 fn ascending_removals_need_no_room() {
-    empties_in_a_space_that_stays_full(|_| ());
+    empties_in_a_space_that_stays_full(0, |_| ());
 }
 
+/// The root is nearly full, so it mostly splits when the wide leaf is dealt out.
 #[test]
 fn descending_removals_need_no_room() {
-    empties_in_a_space_that_stays_full(<[u32]>::reverse);
+    empties_in_a_space_that_stays_full(28, <[u32]>::reverse);
 }
 
 #[test]
 fn scattered_removals_need_no_room() {
-    empties_in_a_space_that_stays_full(|order| order.sort_by_key(|nth| nth.wrapping_mul(0x9e37_79b9)));
+    empties_in_a_space_that_stays_full(80, |order| order.sort_by_key(|nth| nth.wrapping_mul(0x9e37_79b9)));
 }
