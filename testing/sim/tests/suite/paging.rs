@@ -1,6 +1,7 @@
 //! A leader parks the reads of cold pages, and answers them after their page-ins. Nothing else waits for the disk.
 
 use holdfast_client::{Failure, Mode};
+use holdfast_known::known_issue;
 use holdfast_sim::seed::{Options, run_all};
 use holdfast_sim::world::Job;
 use holdfast_sim::{MILLI, Micros, Seen, Setup, World};
@@ -63,6 +64,22 @@ fn validation_and_writes_need_no_page_in() {
     assert_eq!(world.coverage[Seen::PageFault], 0);
     assert_eq!(read(&mut world, b, [X]), Ok([2]));
     assert_eq!(world.coverage[Seen::PageFault], 1);
+}
+
+#[test]
+fn a_write_to_another_line_of_a_cold_page_costs_no_try() {
+    let [warm, cold] = [false, true].map(|evicts| {
+        let (mut world, a, b) = stage_paging(DELAY);
+        let mut attempt = open_and_get(&mut world, a, Mode::Writing, X).0;
+        if evicts {
+            world.evict_all_pages();
+        }
+        write(&mut world, b, X + 1024, 5);
+        put(&mut attempt, X, 2);
+        commit(&mut world, a, attempt)
+    });
+    assert_eq!(warm, Ok(()));
+    known_issue("cold-page-is-one-line", "Conflict", || assert_eq!(cold, Ok(())));
 }
 
 #[test]
