@@ -27,6 +27,7 @@ A stale copy may lead into freed memory, so each node has a random tag that its 
 ## Giving memory back
 
 Nothing counts a leaf's entries. A removal looks at the whole leaf only if it leaves both of its key's buckets empty. That always happens at the last entry, and seldom in a leaf that is a third full.
+It reshapes only within the memory that it frees, so it [works in a full space](../bugs/removal-needs-room.md).
 
 ## Keys
 
@@ -100,5 +101,6 @@ Single runs of 2 or 3 s, on three nodes and four shared cores, from 625 threads,
 The guess for skewed keys had been conflicts in a few leaves. The slow log showed stalls of 500 ms instead. A coordinator lets 64 tries compete at the scheduler, those were asleep waiting for the split, and the splitter was the 65th.
 Taking the wide leaf's own room saves about 30 ms of allocating in each split, by the slow log. That and the wait of all inserts gain less than the noise of these runs. The wait stays because without it a splitter's read of the wide leaf took over 200 ms, behind other inserts' locks.
 
-[Performance](../../docs/reference/performance.md#the-ordered-map) has the whole table from 32 cores. Every median meets the aim, and three of the 72 runs do not. Two of those are ascending keys from 625 threads, whose p99 is 125 to 145 ms. The third is a lookup, in a minute when the host took 75 core-seconds.
+[Performance](../../docs/reference/performance.md#the-ordered-map) has the whole table from 32 cores. Every median meets the aim, and two of the 72 runs do not: skewed inserts from 625 threads (0.36), in a run of which the host took 101 core-seconds, and ascending ones from 32 (0.42). The other runs of those cases made 0.89 to 1.42, and neither miss is traced.
+Ascending keys from 625 threads are closest to the aim in every run, at about 42,000 inserts a second. Before the limit on tries came back, three runs missed, two of them there.
 Left to try: widening by two steps at once, and a quicker split of the wide leaf.

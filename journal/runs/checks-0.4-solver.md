@@ -37,7 +37,7 @@ The kills were not aimed at a split's commit. C reached a wide leaf only through
 - Names with escape codes, HTML and bad UTF-8 stayed text in the terminal. The live page was only read: it appends text nodes. Seven bad values of flags were refused.
 - Taking the address of `hf_run`, a table of pointers with that name, and compound literals after the first argument all compile. The library has every function of 0.3.0, but for those that the changelog names.
 - The case `upgrade-under-load`, and `what_cannot_be_undone_throws_or_stops_the_program`.
-- C has a model of claims, a lock, a barrier and an ordered map now. It kills a program in the middle of its work, and so do those of C++ and Python, which also cover spare bytes. `snapshot_read` has no model with kills.
+- C has a model of claims, a lock, a barrier and an ordered map now. It kills a program in the middle of its work, and so do those of C++ and Python, which also cover spare bytes. `snapshot_read` got its model with kills later, as did new fields in C.
 
 ## What `conflicts` costs a commit
 
