@@ -125,7 +125,7 @@ fn a_long_scan_wins_against_a_steady_writer_in_its_midst() {
         run(&program, Mode::Writing, body).await.map(|()| round_trips.get())
     });
     let round_trips = world.finish(job).expect("it commits");
-    assert!(round_trips <= 400, "{round_trips}");
+    assert!(round_trips <= 100, "{round_trips}");
 }
 
 #[test]

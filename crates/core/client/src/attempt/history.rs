@@ -133,7 +133,12 @@ impl History {
         self.follows_pointers |= steps >= DEPENDENT_STEPS;
         self.last_reads.clear();
         if self.follows_pointers || self.is_overtaken() {
-            self.last_reads.extend(reads.read().take(MAX_REFETCHED_PAGES));
+            self.last_reads.extend(reads.read());
+        }
+        // Pages from all over would leave holes in a scan, and the misses in those do not look like one.
+        if self.last_reads.len() > MAX_REFETCHED_PAGES {
+            self.last_reads.select_nth_unstable_by_key(MAX_REFETCHED_PAGES, |lines| lines.page);
+            self.last_reads.truncate(MAX_REFETCHED_PAGES);
         }
     }
 
@@ -145,7 +150,8 @@ impl History {
 
     /// The page's lines that a scan had better claim before it comes to them.
     pub fn scanned_and_to_claim(&self, page: PageNo) -> LineMask {
-        self.scanned.get(&page).copied().filter(|_| !self.takes_extras()).unwrap_or(0)
+        let must_claim = !self.takes_extras() || self.claims && !self.was_cached;
+        self.scanned.get(&page).copied().filter(|_| must_claim).unwrap_or(0)
     }
 
     /// The page's lines on which tries have lost, or for which they were queued.
