@@ -94,7 +94,7 @@ impl NextEntry {
 /// Of all the homes that a node leads.
 #[derive(Clone, Copy, Default)]
 pub struct Load {
-    /// Below so many open tries, they are not busy.
+    /// Below so many open tries, they are not busy. Zero if it leads none.
     pub busy_tries: usize,
     /// At this moment.
     pub open_tries: usize,
@@ -149,7 +149,8 @@ impl Rounds {
         follow(&mut self.open_tries, load.open_tries as f32);
         follow(&mut self.commits_per_s, commits / (now - then).max(BEAT).as_secs_f32());
 
-        let has_many_tries = self.open_tries > load.busy_tries as f32;
+        // The mean never quite falls to zero, at a node that has ceased to lead.
+        let has_many_tries = load.busy_tries > 0 && self.open_tries > load.busy_tries as f32;
         self.is_saturated = has_many_tries && load.open_tries > 0 && self.core_got > SATURATED_PERCENT;
         let pays = has_many_tries && self.core_wanted > self.core_got * SHORTAGE;
         let most_s = SHARE_OF_OPEN_TIME * self.open_tries / self.commits_per_s;

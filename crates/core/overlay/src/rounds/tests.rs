@@ -35,6 +35,15 @@ fn a_long_beat_ends_with_the_shortage_or_with_the_load() {
 }
 
 #[test]
+fn a_long_beat_ends_when_the_node_ceases_to_lead() {
+    let rounds = &mut Rounds::default();
+    assert_eq!(settle(rounds, 50, 200, 20), Some(8));
+    let (core, now) = (CoreUse { wanted: 50, got: 20, round_ms: 0 }, rounds.sampled.0 + LinkSample::INTERVAL);
+    rounds.follow_load(core, Load::default(), Duration::from_millis(12), Duration::ZERO, now);
+    assert_eq!(rounds.beat(), Beat::Usual);
+}
+
+#[test]
 fn flushes_are_spaced_only_while_many_tries_saturate_the_loop() {
     let rounds = &mut Rounds::default();
     let periods = [(90, 1), (90, 200), (60, 200), (90, 200)].map(|(got, open_tries)| {
