@@ -12,6 +12,14 @@ tests: [`nor_does_it_leave_a_replica_behind`](../../testing/sim/tests/suite/room
 **How it shows.** Eight programs overwrite 1 MiB on disks of 6 MiB. Node 0 seals its last checkpoint at 5.9 s, hands over its groups at 7.4 s, and logs nothing after 7.5 s. At 16 s it reports a full disk.
 At 28 s, long after the load has ended, it is still behind in its groups, and has asked for no further checkpoint. The other two nodes have every commit.
 
-**Cause.** Not known. Node 0 holds prepared tries whose decisions it has yet to log. The place to look is why `checkpoint_due` and `has_room_for`, in storage's keeper, find no checkpoint to write. The workaround has not been tried.
+**Cause.** The node has taken on more entries than its disk holds. Its checkpoint is sealed, but the record that names it waits in the log's queue, behind a batch for which there is no room. So nothing is trimmed.
 
-**Test.** `room::nor_does_it_leave_a_replica_behind` runs that seed. It is expected to fail, but a change of the protocol may make it miss the race.
+There are two ways to that, and the first is fixed.
+1. A node forgot what it had taken on at the end of each round, although its batch may wait some rounds for company. In one trace it took four entries of 64 KiB within a millisecond, each against the same free room. Now the open batch counts.
+2. Once the log that was in a write's way has gone, `check_disk` takes an entry if any room at all is left, so that its worst-case cost cannot keep it out for ever. In that trace each of those entries was larger than what was left. We take this for the remaining cause, but have not traced a run since the fix.
+
+With sections of 128 and 256 KiB on disks of four and six times the data, 4 runs of 240 showed it before that fix, and 1 of 320 after it.
+
+**Wrong guess:** that entries which fit the spare segments together stretch one of them. Allowing only as much as one segment holds left 3 runs of 240.
+
+**Tests.** `room::entries_that_wait_for_their_flush_count_against_the_room` has the first seed. `room::nor_does_it_leave_a_replica_behind` has the one that is left. It is expected to fail, but a change of the protocol may make it miss the race.

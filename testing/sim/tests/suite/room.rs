@@ -384,23 +384,31 @@ fn frees_go_on_when_something_else_has_filled_the_disks() {
 
 #[test]
 fn a_backlog_never_takes_the_room_that_trimming_needs() {
-    outrun_the_checkpoints(1);
+    outrun_the_checkpoints(1, &SLOW_DISKS);
 }
 
-/// Few runs show it, and its cause is not known well enough to be staged.
+/// In this run a node once took on several large entries for the same room, while its batch waited for company.
+#[test]
+fn entries_that_wait_for_their_flush_count_against_the_room() {
+    outrun_the_checkpoints(1 | 4 << 40, &SLOW_DISKS);
+}
+
+/// About one run in 300 shows it.
 #[test]
 fn nor_does_it_leave_a_replica_behind() {
     holdfast_known::known_race("backlog-leaves-replica-behind", STAYS_BEHIND, || {
-        outrun_the_checkpoints(1 | 4 << 40)
+        outrun_the_checkpoints(1 | 40 << 40, &[(2, 10_000)])
     });
 }
 
 const STAYS_BEHIND: &str = "a replica stays behind";
+/// The mebibytes that a checkpoint writes in a second, and the disk's latency.
+const SLOW_DISKS: [(u64, u64); 3] = [(1, 200), (2, 5_000), (3, 20_000)];
 
 /// Eight programs overwrite the same data in large sections, far faster than checkpoints are written, on disks of six times the data.
-fn outrun_the_checkpoints(seed: u64) {
+fn outrun_the_checkpoints(seed: u64, disks: &[(u64, u64)]) {
     const SECTION_BYTES: u64 = 128 << 10;
-    for (speed, disk_latency) in [(1, 200), (2, 5_000), (3, 20_000)] {
+    for &(speed, disk_latency) in disks {
         let setup = Setup { disk_latency, stream_bytes_per_s: speed << 20, ..Setup::new(3, 6, 3) };
         let (mut world, a, _) = with_disks_and_seed(6 * 8 * SECTION_BYTES, setup, seed);
         world.oracle = None;

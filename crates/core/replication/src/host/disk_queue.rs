@@ -29,6 +29,14 @@ impl DiskQueue {
         self.records.len()
     }
 
+    /// The size of its entries.
+    #[inline]
+    pub fn open_bytes(&self) -> usize {
+        let size =
+            |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
+        self.records.iter().map(size).sum()
+    }
+
     /// The group of each record in the open batch.
     #[inline]
     pub fn open_groups(&self) -> impl Iterator<Item = GroupId> {
@@ -59,9 +67,7 @@ impl DiskQueue {
         if self.records.is_empty() {
             return None;
         }
-        let size =
-            |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
-        let bytes = self.records.iter().map(size).sum();
+        let bytes = self.open_bytes();
         let batch = self.batch;
         self.ops.push(DiskOp::Append { batch, records: std::mem::take(&mut self.records) });
         self.logged_bytes += bytes as u64;

@@ -196,7 +196,7 @@ pub struct Room {
     totals: Totals,
     /// None until storage has looked.
     disk: Option<DiskRoom>,
-    /// Taken on in this round, and so in no batch yet.
+    /// Taken on, and in no batch that was cut.
     taken_bytes: u64,
     has_new_base: bool,
     /// The most that a write has lately waited for, and until when it is taken to go on waiting.
@@ -236,11 +236,16 @@ impl Room {
         self.disk = disk;
     }
 
-    /// What was taken on is in a batch now. Returns whether that has a base, which makes the last demand out of date.
+    /// Returns whether the round has logged a base, which makes the last demand out of date.
     #[inline]
     pub fn end_round(&mut self) -> bool {
-        self.taken_bytes = 0;
         std::mem::take(&mut self.has_new_base)
+    }
+
+    /// Of what was taken on, only this much waits in the open batch. Storage knows nothing of that yet.
+    #[inline]
+    pub fn note_open_batch(&mut self, entry_bytes: usize) {
+        self.taken_bytes = entry_bytes as u64;
     }
 
     /// Takes the present sizes of all the node's large replicas. Any other is gone.
