@@ -144,6 +144,8 @@ fn programs_may_come_and_go_for_ever() {
     world.oracle = None;
     write_at_every_home(&mut world, resident);
     let free_pages = |world: &World| world.node(0).unwrap().status(false).fullness.free_pages;
+    // A node measures its replicas only now and then.
+    world.run_for(SECOND);
     let before = free_pages(&world);
     world.intercept(is_acknowledgement);
     for nth in 0..400 {
@@ -155,7 +157,7 @@ fn programs_may_come_and_go_for_ever() {
     }
     assert!(free_pages(&world) + 8 < before);
     world.run_for(2 * QUICK_DAY);
-    assert!(free_pages(&world) + 1 >= before, "{} pages of {before} are free", free_pages(&world));
+    assert!(free_pages(&world) >= before, "{} pages of {before} are free", free_pages(&world));
 }
 
 /// No leader lasts for a step, and no node does either.
