@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: 200 programs whose sections each need a few of the same 20 lines wait for over 2 s, where a commit takes about 30 ms or more.
+summary: 200 programs whose sections each need a few of the same 20 lines wait for over 2 s, where a commit takes about 30 ms or more, and now and then at 22 ms.
 workaround: Use calls, fewer threads, or quicker disks.
 tests: [`and_so_they_do_on_slow_machines`](../../testing/sim/tests/suite/crowd.rs)
 ---
@@ -20,3 +20,4 @@ It writes 1.3 busy lines on average and reads more, so only a few can run side b
 They are beyond each ideal scheduler there too, which knows all lines in advance and costs nothing: the best has a slowest section of 49 holds, or 2.9 s even if a hold were only the commit. That is the best order that we found, and no proof.
 
 **Test.** `crowd::and_so_they_do_on_slow_machines`. It is expected to fail.
+`and_so_they_do_on_somewhat_slower_machines`, with commits of 22 ms, is at the edge: it missed the bound under one of five other seeds.

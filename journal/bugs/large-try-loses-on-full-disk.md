@@ -43,3 +43,5 @@ Such a leader now stays unless a majority of the others are well. Demanding only
 The larger disk so no longer gathers all homes, and none of the twelve old runs ends in doubt. The test again takes the first failure of any kind, and goes on to sections over just the homes that this disk leads.
 
 Among equal disks it still takes luck. With `HOLDFAST_SIM_RESEED` at 1 and 5, of 1 to 5, `room::a_section_over_all_homes_is_not_left_in_doubt_there` ended with `Unknown` too. Those runs were not traced.
+
+The section can also miss many rounds of checkpoints in a row. Under two of twelve other seeds, `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs` had gaps of 107 and 123 s between two commits, and so failed. We have not traced why.

@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: With cells, a section now and then takes over 100 ms to go round a busy link that has stalled.
+summary: With cells, a section now and then takes over 100 ms to go round a busy link that has stalled, and rarely as long as a stall of 300 ms.
 workaround: Nothing is needed.
 tests: [`nor_does_one_under_a_slightly_different_load`](../../testing/sim/tests/suite/scale.rs)
 ---
@@ -16,3 +16,4 @@ The second read for 23 ms and committed for 43, and was refused with no line to 
 We have not found why the second try was slow and refused, and no fix was tried.
 
 **Test.** The run of that test has shifted again, so it passes and demands its 100 ms as before. That is luck, and no fix. `nor_does_one_under_a_slightly_different_load` may miss the 100 ms, and must keep 150.
+Each of the two failed under one of five other seeds, with sections of 239 and 294 ms, which is nearly the whole stall. Both were at the link within a cell. Those runs were not traced.

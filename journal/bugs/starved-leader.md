@@ -28,3 +28,5 @@ Sections that already wait for that line then pass the 2 s. Staged, a line with 
 **Why it is open.** A lower limit only moves the waits that straddle it, and makes [a busy leader lose its homes](load-causes-failover.md) more often. No other fix was tried.
 
 **Test.** `limping::nor_does_a_leader_of_a_busy_line_that_is_short_of_a_core`, expected to fail. The gateway's fix has `a_useless_gateway_gets_no_turn_among_those_that_might_replace_it`.
+
+**Under other seeds,** `saturated::among_saturated_machines_one_that_fails_or_limps_still_loses_its_homes` failed twice in five. A leader that waited up to 200 ms for a core lost its homes, but a section took 2.12 and 2.23 s, with no busy line. Those runs were not traced.

@@ -15,11 +15,15 @@ const BOUND: Micros = 5 * SECOND;
 /// Three nodes, five, and nine in cells. Node 0 leads the root.
 const SHAPES: [(u32, u32); 3] = [(3, 0), (5, 0), (9, 3)];
 
-fn cluster((nodes, cells): (u32, u32), programs: usize) -> (World, Vec<Peer>) {
+fn cluster(shape: (u32, u32), programs: usize) -> (World, Vec<Peer>) {
+    cluster_with_seed(shape, programs, 1)
+}
+
+fn cluster_with_seed((nodes, cells): (u32, u32), programs: usize, seed: u64) -> (World, Vec<Peer>) {
     let mut setup = Setup::new(nodes, 2 * nodes, 3);
     setup.layout.cells = cells;
     setup.storage.log_limit_bytes = Some(16 << 20);
-    let mut world = World::new(setup, 1);
+    let mut world = World::new(setup, seed);
     await_whole(&mut world);
     let programs = Vec::from_iter((0..programs).map(|_| world.attach()));
     world.run_for(3 * SECOND);
@@ -530,8 +534,20 @@ fn sixteen_mebibytes_go_through_another_node_and_come_back() {
 /// With cells, the root passes back and forth between it and another node until there is a verdict.
 #[test]
 fn the_roots_leader_is_soon_known_to_lose_its_large_packets() {
+    demand_verdict_on_the_roots_leader(1);
+}
+
+/// About one moment in five shows it. The first that does ends the test.
+#[test]
+fn a_verdict_is_as_prompt_if_the_suspects_reports_have_gaps() {
+    holdfast_known::known_issue("late-verdict", "no verdict", || {
+        (2..30).for_each(demand_verdict_on_the_roots_leader)
+    });
+}
+
+fn demand_verdict_on_the_roots_leader(seed: u64) {
     for nth in 1..5 {
-        let (mut world, programs) = cluster((9, 3), 3);
+        let (mut world, programs) = cluster_with_seed((9, 3), 3, seed);
         let homes = 0..u64::from(world.setup.layout.homes);
         for (peer, home) in programs.into_iter().flat_map(|peer| homes.clone().map(move |home| (peer, home)))
         {
@@ -548,6 +564,6 @@ fn the_roots_leader_is_soon_known_to_lose_its_large_packets() {
         }
         world.run_for(nth * 137 * MILLI);
         world.build_wall(Wall::LargePackets, |from, _| from == Peer::Node(0));
-        assert!(world.run_until(BOUND, |world| verdict_on(world, 0).is_some()), "moment {nth}");
+        assert!(world.run_until(BOUND, |world| verdict_on(world, 0).is_some()), "no verdict at moment {nth}");
     }
 }
