@@ -21,6 +21,10 @@ The library that holds a replay first held the thread that opens the directory, 
 
 Two wrong guesses: the first miss looked like the overlap of two faults, until it came after a cut alone. The second looked like crowded cores, until the same faults without `--cold` took 0.8 s at most.
 
+## A second seed
+[Six scenarios ran again](../../bench/results/checks/2027-01-10-promises-2.json) with the library of `d0aa5310`, whose ordered map removes in a new way. Five held, `crowd` too, which did not meet its bug this time.
+In `grow` one allocation was refused just after its program had seen the larger size. That is open: [size-before-room](../bugs/size-before-room.md). The scenario is unchanged, so it fails whenever it meets that moment.
+
 ## Spare bytes
 On `d0aa5310` and nodes of 0.3.0, a program of 0.3.0 removed the root that had named some spare bytes, in six ways. In some an old build held the value in its memory meanwhile, or the space had stored no spare bytes yet.
 Each time either the old build or the one with another name was refused. A control with no earlier name opened its root.
