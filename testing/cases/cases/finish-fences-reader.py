@@ -9,7 +9,8 @@ def main(turn):
     cluster = Cluster(3, homes=3).found()
     need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
     grant(cluster)
-    use(PROJECT)
+    use(PROJECT)  # It refuses a node that has not heard of level 2 yet.
+    need(within(60, cluster.is_healthy), "a node is still at level 1")
     viewer = Viewer(cluster)
     for node in range(3):
         cluster.kill(node, by=signal.SIGTERM)

@@ -15,6 +15,9 @@ def main(turn: int) -> None:
     use(previous_release())
     cluster = Cluster(5, homes=1).found()
     need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
+    use(PROJECT)  # It refuses a node that has not heard of that yet.
+    need(within(60, cluster.is_healthy), "a node is still at level 1")
+    use(previous_release())
     for release in [PROJECT, previous_release()] * turn:
         use(release)
         for node in range(5):
