@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: Calls about one line wait for seconds, if more come at once than one thread can run in that time. On 16 machines with 10,000 threads flat out, `queues --calls` makes 0.4 of `rewrite`'s rate, and its slowest calls take 1.9 to 3.8 s.
+summary: Calls about one line wait for seconds, if more come at once than one thread can run in that time. On 16 machines with 10,000 threads flat out, `queues --calls` makes 0.4 of `rewrite`'s rate, and its slowest calls take 1.9 to 3.8 s. On 64 it makes 0.16, and they take up to 8.3 s.
 workaround: Keep procedures short, or spread the calls over more lines.
 tests: [`calls_about_one_line_keep_the_bound`](../../testing/sim/tests/suite/calls/saturated.rs)
 ---
@@ -18,6 +18,7 @@ tests: [`calls_about_one_line_keep_the_bound`](../../testing/sim/tests/suite/cal
 **Still open.** A larger crowd goes on waiting. One line is serial: its calls take the sum of their runs, wherever they run, and as plain sections each takes a commit besides.
 We tried declining those too, and the last of 3,000 then took 4.2 s in place of 3.05 s. Only an error could end such a call sooner, and a program that wants one can set a timeout.
 [On RACK](../runs/final-clusters.md#rack), `queues --calls` misses the 2 s in two runs of three, with no fault. In [earlier slow logs](../runs/rack-linked.md) its slowest calls waited 0.9 s for the thread, and then missed about twenty lines one by one.
+On [FLEET](../runs/final-clusters.md#linked-data), at three quarters of its best rate, the thread already had 71% of a core. Calls took up to 8.3 s with no fault, and 2.6 to 4.5 s at each fault. Those were not traced.
 
 **Test.** `calls::saturated::calls_about_many_lines_go_back_to_their_callers_in_time`. For the rest, `calls_about_one_line_keep_the_bound` is expected to fail.
 

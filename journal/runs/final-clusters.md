@@ -111,6 +111,22 @@ Programs were started again with their machines. The latencies leave out the str
 **0.4 moves its homes far more often.** A node was found to limp 37 times, against 4, handed its homes over, and mostly got them back within a minute. In the seconds around those verdicts, hosts took a median of 44% of that machine, and under 20% only once.
 So the machines were slow indeed. The moves may be why the p99 is lower, but no run shows that by itself.
 
+### Linked data
+**Both loads miss both targets by far:** half of `rewrite`'s rate, and no section over 2 s. One run each. Those flat out lasted 20 s. `trees` had 30 s of warming, which on 64 programs left it half cold. Stolen: 8 to 11; 35 to 48.
+
+| | | a second | of `rewrite`'s | median, ms | p99, ms | slowest, s | round trips |
+|---|---|---|---|---|---|---|---|
+| `queues --calls`, flat out | 0.4 | 42,900 | 0.16 | 119 | 3,670 | **6.7** | 5.6 |
+| faulty, pauses of 1,050 ms | 0.4 | 32,900 | | 104 | 909 | **8.3** | 5.8 |
+| `trees`, flat out | 0.3 | 580 | | 54,000 | 84,900 | 87 | 135 |
+| | 0.4 | 1,460 | 0.005 | 24,400 | 52,400 | **65** | 94 |
+| faulty, pauses of 4 s | 0.4 | 4,900 | | 1,589 | 29,100 | **44** | 27 |
+
+- **`queues`** had four faults, since we planned the fifth too late. The first was a power loss of the only busy executor's machine, which cost 3.2 s. The next three cost 2.6, 3.0 and 4.5 s.
+  The 8.3 s came before any fault, while four nodes were found to limp. Two other spells with no fault reached 2.1 and 3.5 s.
+- **`trees` collapses on 64 machines, with either build.** Flat out it makes under a fifth of what 16 machines make, and pauses of 4 s more than treble that. With them, spans of 10 s made 1,200 to 9,100 a second, and each had a section over 2 s.
+  One program that we had not struck was fenced. We did not trace that.
+
 ## FUNNEL
 **The target of 100,000 a second within the gates is missed,** on a draw where 0.3 is slower still. No rate that we tried passed the p99 gate. An earlier draw [passed at 107,800](scale.md#funnel). The yardstick has no such shape.
 
