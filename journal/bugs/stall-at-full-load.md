@@ -19,5 +19,6 @@ and with one that never falls below 100 tries, three seeds ran exactly as they d
 
 **Why it is open.** Its slow sections have not been traced.
 On [250 machines of one core](../runs/thousand.md#the-second-draw), whose hosts stall them, sections take up to 9.7 s with the cores 30% idle.
+[The last runs](../runs/final-clusters.md) had 7.1 s there. With no fault they had 7.0 s on FLEET flat out, 4.9 s once at half load, and 2.6 s on FUNNEL flat out.
 
 **Test.** `saturated::saturated_machines_that_stall_keep_the_bound` may fail. Under four seeds its slowest section took 2.2, 2.7, 3.8 and 3.8 s.

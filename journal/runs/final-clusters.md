@@ -11,6 +11,22 @@ One machine cannot answer these: its packets cost a tenth as much, and its nodes
 | THOUSAND, on 250 machines | Does a faulty run of the committed code make 40,000 a second, with no section over 2 s and no needless election? |
 | FUNNEL | Does it pass the gates at 100,000 a second, with a program killed each minute? |
 
+## The answers
+Nothing was lost, and every finished run verified.
+
+| target | measured | |
+|---|---|---|
+| RACK: a limping run keeps 80%, and the 2 s | 99%, and 1.3 s | met |
+| An upgrade from 0.3 under load, and back | the slowest section took 0.7 s | met |
+| FLEET: the median at half load is no higher than the yardstick's | 0.97 of it | met |
+| FLEET: 90% of the yardstick flat out | 74% | **missed** |
+| FLEET: a faulty run passes at 1.7 times 0.3's rate | neither passed the p99 gate, at 32,000 a second | **not shown** |
+| `queues --calls`: half of `rewrite`, and the 2 s | 0.40 and 3.8 s on RACK; 0.16 and 8.3 s on FLEET | **missed** |
+| `trees`: the same | 0.09 and 17 s on RACK; 0.005 and 65 s on FLEET | **missed** |
+| A backup and a restore, 8 times as fast as 0.3's | 6.8 and 2.9 times | **missed** |
+| THOUSAND: 40,000 a second, and the 2 s | 38,200, and 7.1 s | **missed** |
+| FUNNEL: the gates at 100,000 a second | 58,200, with a p99 of 375 ms and 1.5 s | **missed** |
+
 ## Method
 The runs are from 2027-01-10. **0.4** is `37a14dbd` as `make dist` builds it, with a profile. **0.3** is `3d4daf35`, which had none. Later commits have not run on these machines.
 
@@ -126,6 +142,21 @@ So the machines were slow indeed. The moves may be why the p99 is lower, but no 
   The 8.3 s came before any fault, while four nodes were found to limp. Two other spells with no fault reached 2.1 and 3.5 s.
 - **`trees` collapses on 64 machines, with either build.** Flat out it makes under a fifth of what 16 machines make, and pauses of 4 s more than treble that. With them, spans of 10 s made 1,200 to 9,100 a second, and each had a section over 2 s.
   One program that we had not struck was fenced. We did not trace that.
+
+## THOUSAND
+**All four targets are missed:** 40,000 a second, no section over 2 s, no needless election, and a median of at most 1.6 times the yardstick's.
+
+1,000 nodes on 250 machines of one core, 250 homes, 64 GiB, and pauses of 700 ms. Each machine ran one program of 160 threads, where the set-up has four of 40. One run each; 0.3 did not run.
+The faults were those of FLEET. The yardstick ran first, for 15 s, on a grid of 5 x 5 x 10 with a period of 10 ms.
+
+| | a second | median, ms | p99, ms | slowest, s | stolen |
+|---|---|---|---|---|---|
+| the yardstick, with no fault | 44,600 | 153 | 1,277 | 3.2 | 9; 57 |
+| **0.4, faulty, 300 s** | **38,200** | **279,** or 1.8 times | 1,278 | **7.1** | 7; 47 |
+
+All 11,787,164 acknowledged sections were found exactly once. The slowest came before any fault, and 180 of the 300 seconds had a section over 2 s. The worst after each fault took 3.2 to 6.7 s.
+Of 24 elections, 15 were for the faults or gave a group back afterwards. **Nine were needless:** hand-overs from nodes that limped or were silent, and back again. The cores were 30% idle.
+[The trial build](thousand.md#the-second-draw) had 38,800 a second, 9.7 s and 19 needless elections, on another draw.
 
 ## FUNNEL
 **The target of 100,000 a second within the gates is missed,** on a draw where 0.3 is slower still. No rate that we tried passed the p99 gate. An earlier draw [passed at 107,800](scale.md#funnel). The yardstick has no such shape.
