@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: Sections and calls that share busy lines can take 2 to 4.5 s, as each waits for the other several times. It takes slow round trips, and mostly a fault.
+summary: Sections and calls that share busy lines can take 2 to 5 s, as each waits for the other several times. It takes a failover, slow commits or round trips, or crowded cores.
 workaround: Keep sections short, or use calls for all work on such lines.
 tests: [`calls_beside_sections_keep_the_bound_through_slow_cells`](../../testing/sim/tests/suite/seeds.rs)
 ---
@@ -11,6 +11,7 @@ This stands for three reports: plain-beside-callers, call-loses-21-times and cal
 
 **How it showed.** `holdfast chaos --callers 64` with the faults of executors had sections and calls of 2.5 to 3.4 s on a crowded machine, mostly just after a paused process woke. On nine machines, one call took 2.11 s with no fault.
 In the simulator, about one run in 1,000 of `--calls --regime one-at-a-time` missed the bound, and with `--cells` about one in 200. No answer was wrong.
+In [five recorded runs](../../bench/results/checks/2027-01-10-outside.md#the-slow-reports) of 0.4.0 with six cores each, 17 sections and calls took 2.0 to 3.5 s: nine after a failover, and eight while commits took 30 to 100 ms. On crowded cores one took 5.2 s.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as rows T4, T5 and T6.
 

@@ -8,6 +8,7 @@ tests: [`a_slow_section_holds_up_the_others_for_less_than_the_bound`](../../test
 # slow-body-holds-others: a slow section holds up the others for as long as it takes (open)
 
 **How it shows.** A section whose body takes 3 s, on a busy line, makes the others on that line wait for 3 s. So does one that takes that long to send, or a [starved one](limping-program-starves.md) in a program that limps.
+A load that retries counts as one. In [five recorded runs](../../bench/results/checks/2027-01-10-outside.md#the-slow-reports), 13 sections and calls took 2.0 to 2.9 s on queues that such loads also used.
 
 **Found by.** The project's earlier records, which the review of `b30b8ef7` listed as row T20.
 
