@@ -21,6 +21,7 @@ ALWAYS += ["entries scanned", "passes of the barrier", "complete: HF_LAPSED", "c
 ALSO = {
     "faults": ["locks taken back", "locked: HF_LAPSED", "slowest return of a job, ms", "effects with no answer"],
     "crowd": ["calls run in another program"],
+    "full": ["map: HF_NO_SPACE", "map-call: HF_OK", "calls run in another program", "entries scanned"],
     "grow": ["blocks larger than the first space"],
 }
 
@@ -45,7 +46,7 @@ def main() -> int:
     finally:
         stage.lab.stop()
     history = judge(Record(options.folder))
-    for figure in ALWAYS + ALSO.get(options.scenario, []):
+    for figure in ([] if options.scenario == "full" else ALWAYS) + ALSO.get(options.scenario, []):
         if not history.figures[figure]:
             history.broken["not-vacuous"].append(f"no {figure}")
     verdict = summary(history)

@@ -262,6 +262,23 @@ def grow(stage: Stage) -> None:
     restore_all(stage)
 
 
+def full(stage: Stage) -> None:
+    """Only the ordered map, by sections and calls, while the space keeps filling up. Inserts alone may be refused."""
+    stage.role = "map"
+    stage.begin(3, 1, SHORT_LOG)
+    for how in ["nothing", "a node", "a program"] * 3:
+        with stage.fault(f"fill the space, and kill {how}", single=False):
+            filler = stage.client(None, stage.cluster, "fill")
+            sleep(stage.rng.uniform(0.5, 1.5))
+            if how == "a node":
+                stage.restart(stage.cluster, stage.any_node())
+            elif how == "a program":
+                stage.kill_program(seat := stage.executor())
+                stage.start_program(seat)
+            stage.lab.expect(stage.lab.finish(filler, "the filler")[0], "recovers", "the filler failed")
+    stage.finish()
+
+
 PLAYS: dict[str, Callable[[Stage], None]] = {
-    play.__name__: play for play in (short, control, faults, replay, cold, backups, crowd, grow)
+    play.__name__: play for play in (short, control, faults, replay, cold, backups, crowd, grow, full)
 }

@@ -65,6 +65,7 @@ class Stage:
         # Each backup's name, its arguments for `restore`, when it began and ended, and the space's size.
         self.backups: list[tuple[str, list[object], int, int, str | None]] = []
         self.grown_to: str | None = None
+        self.role = "work"
 
     def begin(self, nodes: int, mib: int, flags: Sequence[str] = (), callers: int = 50, think_ms: int = 100) -> None:
         self.cluster = Nodes(self.lab, self.tools, "cluster", nodes, 2 * nodes, flags)
@@ -89,7 +90,7 @@ class Stage:
         return int(program.number)
 
     def start_program(self, seat: int) -> None:
-        role = ["work", seat, self.rng.getrandbits(60), *self.calls]
+        role = [self.role, seat, self.rng.getrandbits(60), *self.calls]
         self.programs[seat] = self.client(self.machines[seat], self.cluster, *role)
 
     def kill_program(self, seat: int) -> None:
@@ -113,7 +114,8 @@ class Stage:
             with paths[program].open("rb") as record:
                 record.seek(sizes[program])
                 news = record.read()
-            return b'"had"' in news and b'"ran_in"' in news and news.count(b'"marks"') > news.count(b'"marks":[]')
+            has_passed = self.role == "map" or news.count(b'"marks"') > news.count(b'"marks":[]')
+            return b'"had"' in news and b'"ran_in"' in news and has_passed
 
         self.cluster.until("every program goes on", lambda: all(map(works, paths)))
 

@@ -50,6 +50,7 @@ def statuses(history: History) -> None:
                 is_allowed = faults and status in ("HF_EXPIRED", "HF_CONFLICT", "HF_FENCED", "HF_UNAVAILABLE")
             else:
                 is_allowed = is_excused(request, faults) and status == "HF_UNAVAILABLE"
+                is_allowed |= status == "HF_NO_SPACE" and any(it["text"].startswith("fill") for it in faults)
             history.expect(is_allowed, "statuses", request, f"ended with {status}")
 
 

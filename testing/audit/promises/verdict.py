@@ -28,7 +28,7 @@ def judge(record: Record) -> History:
         time_rule(history)
     history.figures.update({f"{kind}: HF_OK": len(history.confirmed(kind)) for kind in list(history.kinds)})
     history.figures["calls run in another program"] = sum(
-        call["ran_in"] != call["tag"] >> 32 for call in history.confirmed("call")
+        call["ran_in"] != call["tag"] >> 32 for call in history.confirmed("call") + history.confirmed("map-call")
     )
     history.figures["backups restored"] = len(record.views) - 1
     for figure in record.lines["figure"]:

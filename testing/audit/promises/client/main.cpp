@@ -1,4 +1,4 @@
-// client CLUSTER_FILE FOLDER NUMBER  create MIB | work SEAT SEED CALLERS THINK_MS | inspect | clear
+// client CLUSTER_FILE FOLDER NUMBER  create MIB | work SEAT SEED CALLERS THINK_MS | map SEAT SEED | fill | inspect | clear
 #include <fcntl.h>
 
 #include "world.hpp"
@@ -20,6 +20,8 @@ int main(int argc, char **argv) {
       world = load<World>(section, addr);
     }));
     if (role == "work") work(number(5), number(6), number(7), number(8));
+    if (role == "map") work_on_map(number(5), number(6));
+    if (role == "fill") fill();
     if (role == "inspect") inspect();
     if (role == "clear") clear();
   });

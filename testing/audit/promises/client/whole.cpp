@@ -1,4 +1,4 @@
-// What a program does to all of the data while no other runs.
+// What a program does to the whole space.
 #include "world.hpp"
 
 void create(u64 mebibytes) {
@@ -113,4 +113,21 @@ void clear() {
     bytes += slot.count * std::min(slot.len, MIB);
   }
   note("cleared", Fields()("bytes", bytes));
+}
+
+// For two seconds it takes every free page, also those that others free meanwhile. Then it gives them back.
+void fill() {
+  Numbers blocks;
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+  for (u64 len = FIRST_SPACE; len > HF_PAGE_SIZE || std::chrono::steady_clock::now() < end;) {
+    hf_addr block;
+    const hf_status status = run(0, [&](hf_section *section) { ok(hf_alloc(section, len, 0, &block)); });
+    if (status == HF_NO_SPACE) {
+      len = std::max<u64>(len / 2, HF_PAGE_SIZE);
+    } else {
+      ok(status);
+      blocks.push_back(block);
+    }
+  }
+  for (const hf_addr block : blocks) ok(run(0, [&](hf_section *section) { ok(hf_free(section, block)); }));
 }

@@ -118,20 +118,54 @@ u64 key_of(u64 stream, u64 batch, u64 member) {
   return (stream % 2 ? mix(name) >> 32 : batch) << 32 | name;
 }
 
-// A stream inserts batches for a phase, and removes them in the next, so leaves split and merge.
+using Batch = std::array<u64, BATCH>;
+
+// A stream inserts batches for a phase, and removes them in the next, so leaves split and merge. Gives the old values' tags.
+Batch change_batch(hf_section *section, u64 stream, u64 tag, u64 index) {
+  const u64 batch = index / (2 * PHASE) * PHASE + index % PHASE;
+  const bool removes = index / PHASE % 2;
+  Batch had;
+  for (u64 member = 0; member < BATCH; ++member) {
+    const u64 key = key_of(stream, batch, member);
+    Value old;
+    bool found;
+    const hf_status status = removes ? hf_map_remove(section, &world.map, &key, 8, &old, sizeof old, &found)
+                                     : hf_map_exchange(section, &world.map, &key, 8, value_of(tag).data(), sizeof old, &old, &found);
+    if (removes && status == HF_NO_SPACE) note("miss", Fields()("rule", "ordered-map")("text", "a removal needed room"));
+    ok(status);
+    had[member] = found ? old[0] : 0;
+  }
+  return had;
+}
+
 void change_map(u64 stream) {
   update("map", MAP_CHAINS + stream, {}, [&](hf_section *section, u64 tag, u64 index, Fields &results) {
-    const u64 batch = index / (2 * PHASE) * PHASE + index % PHASE;
-    Numbers had;
-    for (u64 member = 0; member < BATCH; ++member) {
-      const u64 key = key_of(stream, batch, member);
-      Value old;
-      bool found;
-      ok(index / PHASE % 2 ? hf_map_remove(section, &world.map, &key, 8, &old, sizeof old, &found)
-                           : hf_map_exchange(section, &world.map, &key, 8, value_of(tag).data(), sizeof old, &old, &found));
-      had.push_back(found ? old[0] : 0);
-    }
-    results("had", had);
+    const Batch had = change_batch(section, stream, tag, index);
+    results("had", Numbers(had.begin(), had.end()));
+  });
+}
+
+struct Changed {
+  u64 index, ran_in;
+  Batch had;
+};
+
+hf_status change_procedure(hf_section *section, const void *input, size_t len, void *output, void *) {
+  const u64 *words = static_cast<const u64 *>(input);
+  if (len != 16 || words[0] >= STREAMS) return HF_INVALID;
+  return status_of([&] {
+    const u64 index = append(section, MAP_CHAINS + words[0], words[1]);
+    *static_cast<Changed *>(output) = {index, next_tag >> 32, change_batch(section, words[0], words[1], index)};
+  });
+}
+
+void change_map_by_call(u64 stream) {
+  recorded("map-call", Fields()("chain", MAP_CHAINS + stream), [&](u64 tag, Fields &results) {
+    const u64 input[2] = {stream, tag};
+    Changed changed{};
+    const hf_status status = hf_call(space, "change", world.chains[MAP_CHAINS + stream], input, sizeof input, &changed);
+    results("index", changed.index)("ran_in", changed.ran_in)("had", Numbers(changed.had.begin(), changed.had.end()));
+    return status;
   });
 }
 
@@ -248,16 +282,18 @@ void go_through_barrier() {
   while (run(0, [&](hf_section *section) { ok(hf_barrier_leave(section, &world.barrier, &member)); }) == HF_UNAVAILABLE) {}
 }
 
+void start_thread(u64 seed, u64 rest_ms, std::function<void()> step) {
+  std::thread([=] {
+    dice.seed(mix(seed));
+    for (;; step()) sleep_ms(below(rest_ms));
+  }).detach();
+}
+
 }  // namespace
 
 void work(u64 seat, u64 seed, u64 callers, u64 think_ms) {
   ok(hf_define_shared(space, "append", append_procedure, 16, nullptr, &world, sizeof world));
-  const auto repeat = [&](u64 rest_ms, std::function<void()> step) {
-    std::thread([=, seed = ++seed] {
-      dice.seed(mix(seed));
-      for (;; step()) sleep_ms(below(rest_ms));
-    }).detach();
-  };
+  const auto repeat = [&](u64 rest_ms, std::function<void()> step) { start_thread(++seed, rest_ms, step); };
   for (const u64 stream : {2 * seat, 2 * seat + 1}) {
     repeat(20, [=] { write_pages(stream); });
     repeat(60, read_pages);
@@ -271,5 +307,14 @@ void work(u64 seat, u64 seed, u64 callers, u64 think_ms) {
     repeat(20, go_through_barrier);
   }
   for (u64 caller = 0; caller < callers; ++caller) repeat(think_ms, call);
+  for (;;) sleep_ms(1000);
+}
+
+// All programs call about the first four streams, so that an executor changes those. The others are changed by sections.
+void work_on_map(u64 seat, u64 seed) {
+  ok(hf_define_shared(space, "change", change_procedure, sizeof(Changed), nullptr, &world, sizeof world));
+  for (u64 caller = 0; caller < 16; ++caller) start_thread(++seed, 100, [=] { change_map_by_call(caller % 4); });
+  start_thread(++seed, 4, [=] { change_map(4 + seat); });
+  start_thread(++seed, 50, scan_map);
   for (;;) sleep_ms(1000);
 }

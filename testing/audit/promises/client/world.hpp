@@ -134,5 +134,7 @@ inline Numbers range(hf_section *section, const hf_collection &map, const u64 *l
 
 void create(u64 mebibytes);
 void work(u64 seat, u64 seed, u64 callers, u64 think_ms);
+void work_on_map(u64 seat, u64 seed);
+void fill();
 void inspect();
 void clear();
