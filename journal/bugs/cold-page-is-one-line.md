@@ -7,8 +7,8 @@ tests: [`a_write_to_another_line_of_a_cold_page_costs_no_try`](../../testing/sim
 ---
 # cold-page-is-one-line: sections conflict on different lines of a cold page (open)
 
-**How it showed.** `holdfast chaos --cold`, which evicts every page that it can, ran six nodes on four cores. Five sections took over 2 s, and up to 2.9 s. One of them had 34 tries of about 70 ms each.
-In a shorter pair of runs, the slowest section with no fault took 1.5 s with `--cold`, and 0.3 s without. No answer was wrong. With nodes that were really short of memory, and kept their busy pages, the slowest took 1.2 s under faults.
+**How it showed.** `holdfast chaos --cold`, which evicts every page that it can, ran six nodes on four cores. Five sections took over 2 s, and up to 2.9 s. One of them had 34 tries of about 70 ms each. A later run had one of 45 tries, with no fault.
+In a shorter pair of runs, the slowest section with no fault took 1.5 s with `--cold`, and 0.3 s without. No answer was wrong. With nodes that were really short of memory, and kept their busy pages, the slowest took 1.4 s under faults.
 
 **Found by.** [The check of the promises](../../testing/audit/promises/README.md).
 

@@ -9,7 +9,7 @@ tests: [`size-before-room`](../../testing/cases/cases/size-before-room.py)
 
 **How it showed.** A program saw 32 GiB, of which under one was allocated, and was told that no free stretch of 1 GiB was left. The command had not yet ended, and the same allocation worked 0.4 s later.
 
-**Found by.** The scenario `grow` of [the check of the promises](../../testing/audit/promises/README.md), in one run of two.
+**Found by.** The scenario `grow` of [the check of the promises](../../testing/audit/promises/README.md), in one run of three.
 
 **Cause.** [A growth has three stages](../decisions/growth.md#who-knows-the-size). A program may use the new addresses from the second, and allocate there from the third. `hf_space_bytes` follows the second.
 

@@ -25,6 +25,10 @@ Two wrong guesses: the first miss looked like the overlap of two faults, until i
 [Six scenarios ran again](../../bench/results/checks/2027-01-10-promises-2.json) with the library of `d0aa5310`, whose ordered map removes in a new way. Five held, `crowd` too, which did not meet its bug this time.
 In `grow` one allocation was refused just after its program had seen the larger size. That is open: [size-before-room](../bugs/size-before-room.md). The scenario is unchanged, so it fails whenever it meets that moment.
 
+## The last pass, on `cb7fbda9`
+[All twenty runs](../../bench/results/checks/2027-01-10-promises-3.json) took ten minutes on eight cores, of a machine with a load of about 60. Nothing was lost, and no answer was wrong. The scenario `full` was new, and had passed one trial just before.
+`chaos-cold` failed again: two sections took 2.2 and 2.7 s, in 45 and 31 tries, the first with no fault. `crowd` and `grow` passed, but their bugs are not fixed: each takes a race.
+
 ## Spare bytes
 On `d0aa5310` and nodes of 0.3.0, a program of 0.3.0 removed the root that had named some spare bytes, in six ways. In some an old build held the value in its memory meanwhile, or the space had stored no spare bytes yet.
 Each time either the old build or the one with another name was refused. A control with no earlier name opened its root.
