@@ -240,6 +240,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [checks-0.4-backups](runs/checks-0.4-backups.md): an attempt to break backups into a folder, and `run`'s use of them
 - [checks-0.4-memory](runs/checks-0.4-memory.md): an attempt to break reclaiming, growth and expiry, and a write by hand that was lost
 - [checks-0.4-promises](runs/checks-0.4-promises.md): the last check of the promises, with a recording client for claims, locks, the ordered map and backups
+- [checks-0.4-acceptance](runs/checks-0.4-acceptance.md): the dispatch loop in turn with 0.3.0 and under 100 faults, declined calls, the ordered map's removal, and a hung backup
 
 ## Bugs
 [bugs/](bugs) has one file for each bug. Each says how the bug showed, its cause, the fix, the test and the cost. [cost-of-fixes](runs/cost-of-fixes.md) sums the costs up, and [second-readings](runs/second-readings.md) has the attempts to break the fixes.

@@ -53,7 +53,7 @@ None of 76,120 confirmed completions was repeated or lost, and 322 late ones wer
 | search by `snapshot_read` in one section | 20.0, 20.0, 20.0 |
 | search in their writing section | 0.3 |
 
-The workers made only 150 to 300 dispatches a second in all three forms. The cores were shared, so that cannot be compared with the rates above.
+The workers made only 150 to 300 dispatches a second in all three forms. The cores were shared, so that cannot be compared with the rates above. On four cores of their own, 256 that claim made [1,035 to 1,232](../runs/checks-0.4-acceptance.md).
 
 `holdfast bench queue --threads 64` made 5,442, 3,349 and 3,034 a second with a pop and a push in one section. With `--claims`, which takes two sections, it made 2,417, 2,313 and 2,156.
 The freight solver's rate was not measured before and after it took up claims.
