@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: A leader that waits about 100 ms for a core at each round loses its groups after up to 1.5 s. Sections that already wait for a busy line there can then take 3 s.
+summary: A leader that waits about 100 ms for a core at each round mostly loses its groups within 1.5 s, but has kept them for 3 s. Sections that already wait for a busy line there can then take 3 s.
 workaround: Leave nodes a core, or use calls or adds on busy lines.
 tests: [`nor_does_a_leader_of_a_busy_line_that_is_short_of_a_core`](../../testing/sim/tests/suite/limping.rs)
 ---
@@ -30,3 +30,5 @@ Sections that already wait for that line then pass the 2 s. Staged, a line with 
 **Test.** `limping::nor_does_a_leader_of_a_busy_line_that_is_short_of_a_core`, expected to fail. The gateway's fix has `a_useless_gateway_gets_no_turn_among_those_that_might_replace_it`.
 
 **Under other seeds,** `saturated::among_saturated_machines_one_that_fails_or_limps_still_loses_its_homes` failed twice in five. A leader that waited up to 200 ms for a core lost its homes, but a section took 2.12 and 2.23 s, with no busy line. Those runs were not traced.
+
+In seed 731400925 of `--limps`, at `cb7fbda9`, a leader with waits of up to 141 ms kept its home for all 2.9 s of the fault, and a section took 2.57 s.
