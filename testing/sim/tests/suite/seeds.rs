@@ -103,6 +103,12 @@ fn so_do_two_loads_whose_executors_share_their_lines() {
 }
 
 #[test]
+fn a_section_in_slow_cells_keeps_the_bound_while_its_homes_change_leaders() {
+    let failure = run(730701230, Options { cells: true, replaced: true, ..Options::default() }).failure;
+    known_issue("busy-lines-in-slow-cells", "SlowSection", || assert_eq!(failure, None));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let mut hashes = Vec::new();
     for seed in SEEDS..SEEDS + 20 {
