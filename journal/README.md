@@ -132,6 +132,8 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [final-clusters](runs/final-clusters.md): release 0.4 on 16, 64 and 250 machines, in turn with release 0.3.0
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
+- [final-box](runs/final-box.md): release 0.4 on one machine, in turn with release 0.3.0, the baseline and the peers
+- [figures-before-0.4](runs/figures-before-0.4.md): the tables of 0.2.0, and of builds on the way to 0.4.0
 - [final-figures](runs/final-figures.md): every run of 0.2.0 on one machine, and a headline that did not repeat
 - [earlier-figures](runs/earlier-figures.md): the tables and plots of earlier versions, and other systems beside them
 - [runs-box](runs/box.md), [runs-contention](runs/contention.md), [runs-scale](runs/scale.md), [runs-fleet](runs/fleet.md): the story of the runs in [bench/results](../bench/results)

@@ -1,6 +1,6 @@
 # The final figures of 0.2.0 on one machine
 
-Every run behind [the page on performance](../../docs/reference/performance.md). There were three sittings, each on a fresh virtual machine of 32 EPYC cores with one ext4 disk.
+Every run behind [the page on performance of that time](figures-before-0.4.md#one-machine). There were three sittings, each on a fresh virtual machine of 32 EPYC cores with one ext4 disk.
 "0.1" is `94057aa9`. "Final" is `7dfe6be2`, `a8119b74` and `21451b96` in the three sittings; the nodes' and the client's paths are the same in all three.
 The builds took turns, round by round. Each run had a fresh cluster, and **each one with a figure was verified**. "Cut off" means that our time limit for the step ended it, so it has neither figure nor verdict.
 

@@ -79,7 +79,7 @@ We took the second row. One fixed core gains little more, and a solver's thread 
 So missed steps are not the cause. We changed nothing: the best row is within the noise, and sending at once [lost with four nodes to a machine](../decisions/timetable.md#on-64-machines-of-one-core).
 
 ## The final code
-That is `7dfe6be2`. [Performance](../../docs/reference/performance.md#many-machines) has the figures. Sitting 6 had shown no loss from the later changes, with a median of 67 ms against the yardstick's 56.
+That is `7dfe6be2`. [The page on performance of that time](figures-before-0.4.md#many-machines) has the figures. Sitting 6 had shown no loss from the later changes, with a median of 67 ms against the yardstick's 56.
 Machine `I` of `N` ran these, with its data on a disk of 8 GiB:
 
     holdfast node --cluster FILE --dir DIR --id I

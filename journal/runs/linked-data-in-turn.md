@@ -1,6 +1,6 @@
 # Linked data, in turn with release 0.3.0
 
-`4bc8684b` against `3d4daf35` on 32 cores, without a profile. [Performance](../../docs/reference/performance.md#this-release) has the commands. Every run verified. *Stolen* is what the host took from all cores during the command.
+`4bc8684b` against `3d4daf35` on 32 cores, without a profile. [The page on performance of that time](figures-before-0.4.md#this-release) has the commands. Every run verified. *Stolen* is what the host took from all cores during the command.
 
 | | | a second | median, ms | p99, ms | slowest, s | stolen, s |
 |---|---|---|---|---|---|---|
