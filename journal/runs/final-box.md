@@ -46,6 +46,7 @@ These have no pair on a quiet host, so they decide nothing. Cells are thousands 
 One run of 0.4 with whole pages had a section of 2.2 s.
 
 ## What did not run
-`bench/box --language c` and `c++` were each cut off by our limit of 60 s, so they have neither figure nor verdict. Each loads and verifies the gibibyte from one thread, and the host had turned busy by then. We did not confirm that as the cause.
+`bench/box --language c` and `c++` were each cut off by our limit of 60 s, so they have neither figure nor verdict. Each loads and verifies the gibibyte from one thread, and the host had turned busy by then.
+Afterwards, side by side on four shared cores and in memory, C loaded in 36 s with `cb7fbda9` and in 35 s with 0.3, and both verified a run of one second. So did C++ with 0.4. So our limit was probably too short.
 
 Time ran out before `bench/overload`, `bench/tiers`, `bench/catch-up` and `bench/porting`, and before more rounds of the variants and the single queues.
