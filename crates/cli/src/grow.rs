@@ -76,7 +76,7 @@ fn wish(bytes: u64, view: &View, layout: &Layout) -> Result<Vec<Step>, String> {
             Err(format!("the space has {}, and cannot shrink", ByteSize(present_bytes)))
         }
         None if view.level.written < Level::THIRD => {
-            Err("older releases could not follow a growth. First run `holdfast upgrade --finish`".into())
+            Err("a new or upgraded cluster can grow once every node has been up, or is removed. See `holdfast status`".into())
         }
         None => Ok(vec![Step::Grow(bytes)]),
     }

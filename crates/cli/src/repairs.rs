@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use holdfast_admin::{Survey, Surveyor};
-use holdfast_wire::levels::Level;
 use holdfast_wire::status::{ReplicaStatus, Search};
 use holdfast_wire::timers::Timers;
 use holdfast_wire::{GroupId, NodeId};
@@ -48,12 +47,6 @@ impl Repairs {
             for replica in
                 status.replicas.iter().filter(|it| it.repair.is_some() && groups.contains(&it.group))
             {
-                ensure!(
-                    status.levels.newest >= Level::THIRD,
-                    "node {} has a damaged disk, and runs release {}. Start the salvage's nodes with this release",
-                    status.node,
-                    status.release
-                );
                 lenders.insert((status.node, replica.group), holders(survey, replica.group));
             }
         }

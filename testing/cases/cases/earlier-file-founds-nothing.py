@@ -1,4 +1,4 @@
-"""A cluster file of the previous release has no time in it. Machines that have nothing else found a cluster only with `--first-start`."""
+"""A cluster file of release 0.3.0 has no time in it. Machines that have nothing else found a cluster only with `--first-start`."""
 from lab import *
 
 
@@ -9,7 +9,7 @@ def looks_new(cluster: Cluster) -> bool:
 
 
 def main(turn: int) -> None:
-    use(previous_release() if FAULT else PROJECT)
+    use(third_release() if FAULT else PROJECT)
     cluster = Cluster(3, homes=1)
     if FAULT and looks_new(cluster):
         cluster = Cluster(3, homes=1, name="other")

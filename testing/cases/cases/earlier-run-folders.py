@@ -1,8 +1,8 @@
-"""Release 0.2.0, or in the later tries 0.3.0, leaves a folder of `holdfast run`: saved or killed, with or without `--disks`, and perhaps renamed since.
+"""Release 0.2.0, or in the later tries 0.3.0 or 0.4.0, leaves a folder of `holdfast run`: saved or killed, with or without `--disks`, and perhaps renamed since.
 This release must go on from it with every commit, save it, and go on again from the disks and from the backup."""
 from lab import *
 
-TRIES, SHARE = 10, 0.08
+TRIES, SHARE = 15, 0.08
 WORDS = [nth * STRIPE for nth in range(16)]
 PROGRAM = f'"{sys.executable}" -B "{CASES.parent / "lab.py"}" program "$HOLDFAST_CLUSTER" <call >answer'
 
@@ -16,7 +16,7 @@ def run(options: list[str], call: list[object], ending: str = "true") -> tuple[i
 
 
 def main(turn: int) -> None:
-    release, turn = previous_release() if turn >= 5 else second_release(), turn % 5
+    release, turn = [second_release, third_release, previous_release][turn // 5](), turn % 5
     is_killed, disks = turn in (1, 3, 4), ["--disks", "disks"] if turn >= 2 else []
     use(release if FAULT else PROJECT)
     code, answer = run(["--dir", "state", *disks], ["put", WORDS, 1], "kill -9 $PPID" if is_killed else "true")

@@ -1,4 +1,4 @@
-"""This process stays attached while a cluster goes back to a copy of its directory that release 0.3.0 has left. With one node, the terms
+"""This process stays attached while a cluster goes back to a copy of its directory that an earlier release has left. With one node, the terms
 that follow are the same both times."""
 from collections.abc import Callable
 from functools import partial
@@ -9,19 +9,20 @@ WORDS = [nth * STRIPE for nth in range(4)]
 PAST = [1 if FAULT else 2] * 4
 
 
-def stage(is_upgraded: bool, key: str = "c.toml") -> tuple[Cluster, Space]:
-    """The words are 1 in the copy, and 2 now. The copy knows the epoch of this process."""
+def stage(level: int, is_upgraded: bool, key: str = "c.toml") -> tuple[Cluster, Space]:
+    """The words are 1 in the copy, which is of this level, and 2 now. A copy of level 3 knows the epoch of this process."""
     os.environ["XDG_STATE_HOME"] = str(Path.cwd() / "state")
-    use(previous_release())
+    use(third_release() if level == 2 else previous_release())
     cluster = Cluster(1, homes=4, replicas=1).found()
-    need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
+    need(within(60, lambda: cluster.status()["level"] == level), f"the new cluster did not reach level {level}")
     need(cluster.command("grant read-only --out reader.toml").returncode == 0, "the grant failed")
     need(cluster.put(WORDS, 1) == "HF_OK", "the first write failed")
     use(PROJECT)
-    space = Space(key, 60_000)
+    space = Space(key, 60_000) if level == 3 else None
     cluster.stop_all()
     shell(f"cp -a {cluster.dir(0)} copy")
     cluster.found()
+    space = space or Space(key, 60_000)
     if is_upgraded:
         need(cluster.command("upgrade --finish").returncode == 0, "the upgrade failed")
     need(cluster.put(WORDS, 2) == "HF_OK", "the second write failed")
@@ -49,9 +50,9 @@ def read_in(space: Space, begin: Callable[[object], int], offsets: list[int]) ->
     return [word.value for word in words]
 
 
-def keep_a_snapshot_open(is_upgraded: bool) -> Refused | None:
+def keep_a_snapshot_open(level: int, is_upgraded: bool) -> Refused | None:
     """Returns why it could not be read afterwards."""
-    (cluster, space), snapshot = stage(is_upgraded), ctypes.c_void_p()
+    (cluster, space), snapshot = stage(level, is_upgraded), ctypes.c_void_p()
     with space:
         begin = partial(space.lib.hf_begin_snapshot, snapshot)
         space.check(space.lib.hf_snapshot_take(space.space, 600_000, ctypes.byref(snapshot)))

@@ -1,4 +1,4 @@
-"""A program of this release with a read-only key attaches to a cluster of 0.3.0, which is then upgraded as the guide says.
+"""A program of this release with a read-only key attaches to a cluster of 0.4.0, which is then upgraded as the guide says.
 It must keep its epoch. In the control it has a program's key."""
 from cases.viewers import Viewer, grant
 from lab import *
@@ -7,10 +7,9 @@ from lab import *
 def main(turn):
     use(previous_release())
     cluster = Cluster(3, homes=3).found()
-    need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
+    need(within(60, lambda: cluster.status()["level"] == 3), "0.4.0 did not reach level 3")
     grant(cluster)
-    use(PROJECT)  # It refuses a node that has not heard of level 2 yet.
-    need(within(60, cluster.is_healthy), "a node is still at level 1")
+    use(PROJECT)
     viewer = Viewer(cluster)
     for node in range(3):
         cluster.kill(node, by=signal.SIGTERM)

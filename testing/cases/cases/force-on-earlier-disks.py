@@ -1,11 +1,11 @@
-"""The previous release wrote three disks, which all lack 10 pages, and each 100 more that the others have. This release salvages them,
+"""Release 0.3.0 wrote three disks, which all lack 10 pages, and each 100 more that the others have. This release salvages them,
 at their old level. `force` must give up exactly those 10."""
 from cases.damaged_disks import checkpointed_cluster, damage, start_salvage
 from lab import *
 
 
 def main(turn: int) -> None:
-    use(previous_release() if FAULT else PROJECT)
+    use(third_release() if FAULT else PROJECT)
     cluster = checkpointed_cluster(4)
     cluster.stop_all()
     for node in range(3):

@@ -1,4 +1,4 @@
-"""A new cluster's nodes start together, and one of them is of 0.3.0. Each try has another one. The cluster must serve, and be upgraded as any
+"""A new cluster's nodes start together, and one of them is of 0.4.0. Each try has another one. The cluster must serve, and be upgraded as any
 other. In the control all are of this release."""
 from lab import *
 

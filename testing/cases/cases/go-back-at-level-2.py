@@ -1,9 +1,9 @@
-"""A cluster whose upgrade is not finished goes back to a snapshot. A program that stays attached should mix nothing of the two pasts."""
+"""A cluster goes back to a snapshot of level 2, which has no timeline. A program that stays attached must mix nothing of the two pasts.
+In the second try the snapshot is of level 3, and the upgrade is not finished."""
 from cases.earlier_snapshots import keep_a_snapshot_open
 
-KNOWN = ("go-back-at-level-2", "two pasts")
-RACE = True
+TRIES = 2
 
 
 def main(turn: int) -> None:
-    keep_a_snapshot_open(is_upgraded=False)
+    keep_a_snapshot_open(level=2 + turn, is_upgraded=False)

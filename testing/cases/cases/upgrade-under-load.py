@@ -1,4 +1,4 @@
-"""A real cluster of 0.3.0, with the key files that it granted, is upgraded under load, goes back, and is upgraded for good.
+"""A real cluster of 0.4.0, with the key files that it granted, is upgraded under load, goes back, and is upgraded for good.
 Programs of both releases count all the while. None may fail, and no count may be lost or made twice."""
 from lab import *
 
@@ -42,7 +42,7 @@ def main(turn):
     for id in range(3):
         cluster.lines[id] = [*on(id), Path.cwd() / "holdfast", "node", "--cluster", "nodes.toml", "--id", str(id), "--dir", cluster.dir(id)]
     cluster.start_again(0, 1, 2)
-    need(cluster.is_healthy(120), "0.3.0 did not become healthy")
+    need(cluster.is_healthy(120), "0.4.0 did not become healthy")
     old, new = Counter(previous_release(), "older"), Counter(PROJECT, "newer")
     promise(cluster.command("upgrade --finish --timeout 0").returncode, "an upgrade that has not begun is called done")
     for release in PROJECT, previous_release(), PROJECT:
@@ -52,7 +52,7 @@ def main(turn):
         new.goes_on()
     counts = old.stop()
     order("upgrade --finish")
-    promise(within(60, lambda: cluster.status()["level"] == 3), "the cluster is not at level 3")
+    promise(within(60, lambda: cluster.status()["level"] == 4), "the cluster is not at level 4")
     new.goes_on()
     counts += new.stop()
     cluster.kill(0, 1, 2)

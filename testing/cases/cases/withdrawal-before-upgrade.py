@@ -1,4 +1,4 @@
-"""Under 0.3.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
+"""Under 0.4.0, `trust-disks off` and a write pass while one node of a home is down. Another is upgraded, and later starts from a copy from
 the time of trust, while the third is dark. That is one old disk, so the write must not be lost. In the control it keeps its own disk.
 In the second try the cluster has run this release before, and has gone back."""
 from lab import *
@@ -14,10 +14,7 @@ def start(cluster: Cluster, node: int) -> None:
 def main(turn: int) -> None:
     use(previous_release())
     cluster = Cluster(5, homes=1).found()
-    need(within(60, lambda: cluster.status()["level"] == 2), "0.3.0 did not leave level 1, at which it founds a cluster")
-    use(PROJECT)  # It refuses a node that has not heard of that yet.
-    need(within(60, cluster.is_healthy), "a node is still at level 1")
-    use(previous_release())
+    need(within(60, lambda: cluster.status()["level"] == 3), "0.4.0 did not reach level 3")
     for release in [PROJECT, previous_release()] * turn:
         use(release)
         for node in range(5):

@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use holdfast::backup::{self, Backup, Turn};
-use holdfast::collections::{Array, Map, ShardedQueue};
+use holdfast::collections::Map;
 use holdfast::{Addr, Ptr, Result, Section, Space};
 use holdfast_stored::{Bank, Depot, TELLERS, check, transfer, use_up};
 use holdfast_testbed::{Cluster, binary};
@@ -74,7 +72,7 @@ fn its_backup_opens_whole(commit: &str) {
     let (depot, blocks) = (depot(&space), space.run_read_only(Section::allocations).unwrap());
     use_up(&space).unwrap();
 
-    // Its handles have no serials. Each of their blocks now comes back, as zeros and then as ones.
+    // Each of its blocks now comes back, as zeros and then as ones.
     let old = [Thing::Array(depot.array), Thing::Map(depot.map), Thing::Queue(depot.sharded)];
     for thing in old {
         let len = blocks.iter().find(|block| block.addr == thing.addr()).unwrap().len as usize;
@@ -113,7 +111,7 @@ fn its_cluster_opens_whole(commit: &str) {
         assert!((confirmed..=confirmed + 1).contains(made), "{made} transfers of {confirmed} confirmed");
     }
 
-    assert_eq!(version_of_a_new_map(&space), 3, "release 0.3.0 must read it until the upgrade is finished");
+    cluster.wait_for("level 3", |status| status.level == 3);
 
     // New entries behind old ones, and a copy of old state.
     for (teller, made) in (0..).zip(&mut counts) {
@@ -131,6 +129,12 @@ fn its_cluster_opens_whole(commit: &str) {
     let space = attach(&cluster);
     assert_eq!(check(&space).unwrap(), counts);
     use_up(&space).unwrap();
+}
+
+#[test]
+fn the_directories_and_the_backup_of_release_0_4_open_whole() {
+    its_cluster_opens_whole("4d75c084");
+    its_backup_opens_whole("4d75c084");
 }
 
 #[test]
@@ -205,31 +209,8 @@ fn stale_handles_are_refused_while_memory_is_reused_and_nodes_are_killed() {
     assert!(model.reused.len() >= 20, "only {} handles led to something live", model.reused.len());
 }
 
-#[test]
-fn so_are_those_from_before_the_upgrade_and_after_a_restore() {
-    let (turn, mut cluster) = cluster_of_the_last_release();
-    let (space, mut model) = (attach(&cluster), Model::new(2));
-    (0..60).for_each(|_| model.create(&space));
-    assert_eq!(version_of_a_new_map(&space), 3, "release 0.3.0 must read it until the upgrade is finished");
-    model.check(&space);
-    run(&mut command(&cluster, &["upgrade", "--finish", "--timeout", "180"]));
-    // A program that was attached hears of the new level a moment later.
-    drop(space);
-    let space = attach(&cluster);
-    assert_eq!(version_of_a_new_map(&space), 4);
-    model.run(&mut cluster, &space, 200);
-    assert!(model.reused.len() >= 10, "only {} handles led to something live", model.reused.len());
-
-    run(&mut command(&cluster, &["backup", "--out", "later.backup"]));
-    let mut next = restored(&cluster.folder().join("later.backup"));
-    drop((space, cluster, turn));
-    let space = attach(&next);
-    model.check(&space);
-    model.run(&mut next, &space, 100);
-}
-
-/// A cluster at level 2. Its turn lasts while the file is open.
-fn cluster_of_the_last_release() -> (File, Cluster) {
+/// The directories of release 0.3.0. Its turn lasts while the file is open.
+fn cluster_of_release_0_3() -> (File, Cluster) {
     let (turn, folder) = unpack("3d4daf35");
     let mut cluster = Cluster::open(folder);
     cluster.start_all();
@@ -237,102 +218,12 @@ fn cluster_of_the_last_release() -> (File, Cluster) {
     (turn, cluster)
 }
 
-fn command(cluster: &Cluster, args: &[&str]) -> Command {
-    let mut command = Command::new(binary());
-    command.args(args).arg("--cluster").arg(cluster.cluster_file()).current_dir(cluster.folder());
-    command
-}
-
-/// Returns once this program has heard of it too.
-fn finish_upgrade(cluster: &Cluster, space: &Space) {
-    run(&mut command(cluster, &["upgrade", "--finish", "--timeout", "180"]));
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while version_of_a_new_map(space) != 4 {
-        assert!(Instant::now() < deadline, "the program has not heard of level 3");
-    }
-}
-
 #[test]
-fn an_old_block_at_its_start_lets_no_stale_handle_into_newer_ones() -> Result<()> {
-    const PAGE: u64 = 4096;
-    let (_turn, cluster) = cluster_of_the_last_release();
-    let space = attach(&cluster);
-    let stale = space.run(|section| -> Result<_> {
-        Ok([
-            Thing::Array(Array::create(section, PAGE as usize)?),
-            Thing::Map(Map::create(section, 4000)?),
-            Thing::Queue(ShardedQueue::create(section, 8)?),
-        ])
-    })?;
-    for thing in stale {
-        space.run(|section| {
-            thing.destroy(section)?;
-            section.alloc_at(thing.addr(), PAGE as usize)
-        })?;
-    }
-    finish_upgrade(&cluster, &space);
-    for thing in stale {
-        space.run(|section| section.alloc_at(thing.addr() + PAGE, PAGE as usize))?;
-        // This is an element, or a shard, on the second page.
-        thing.assert_refused(&space, 1023);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it() -> Result<()> {
-    let (_turn, cluster) = cluster_of_the_last_release();
-    let space = attach(&cluster);
-    let stale = space.run(|section| Array::from_slice(section, &[7_u64; 8]))?;
-    space.run(|section| {
-        stale.destroy(section)?;
-        section.alloc_at(stale.addr(), 64)
-    })?;
-    finish_upgrade(&cluster, &space);
-    let written = space.run(|section| stale.set(section, 0, &9));
-    holdfast_known::known_issue("old-handle-reused-early", "overwrote", || {
-        assert!(written.is_err(), "it overwrote another block")
-    });
-    Ok(())
-}
-
-/// Its format was chosen at level 2, and has no room for what tells old handles from their successors.
-#[test]
-fn a_backup_during_which_the_upgrade_is_finished_says_so() {
-    let (_turn, cluster) = cluster_of_the_last_release();
-    let (space, once) = (attach(&cluster), Mutex::new(Some(&cluster)));
-    let upgrade = |_, _| {
-        if let Some(cluster) = once.lock().unwrap().take() {
-            finish_upgrade(cluster, &space);
-        }
-    };
-    let taken = backup::take(&space, std::io::sink(), &upgrade);
-    assert!(taken.unwrap_err().to_string().contains("Take it again"));
-    backup::take(&space, std::io::sink(), &upgrade).unwrap();
-}
-
-#[test]
-fn a_backup_of_level_3_is_not_restored_at_level_2() {
-    let later = Cluster::start(1, 1);
-    run(&mut command(&later, &["backup", "--out", "later.backup"]));
-    let backup = Backup::check(&later.folder().join("later.backup"), &|_, _| {}).unwrap();
-    let (_turn, mut cluster) = cluster_of_the_last_release();
-    cluster.wait_for("the sample's programs to be fenced", |status| status.computes.is_empty());
-    let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-    let restored = backup.fit(cluster.layout()).unwrap().write(&turn, &|_, _| {});
-    assert!(restored.unwrap_err().to_string().contains("holdfast upgrade --finish"));
-    drop(turn);
-    check(&attach(&cluster)).unwrap();
-}
-
-#[test]
-fn a_queue_of_release_0_3_gains_claims_with_the_upgrade() {
-    let (_turn, mut cluster) = cluster_of_the_last_release();
+fn a_queue_of_release_0_3_gains_claims() {
+    let (_turn, mut cluster) = cluster_of_release_0_3();
     let space = attach(&cluster);
     let queue = depot(&space).sharded;
     let claim = |section: &mut Section| queue.claim(section, Duration::ZERO, None);
-    assert!(space.run(claim).unwrap_err().to_string().contains("holdfast upgrade --finish"));
-    finish_upgrade(&cluster, &space);
 
     let leaver = attach(&cluster);
     let entries = || BTreeSet::from_iter(space.run(|section| queue.entries(section)).unwrap());

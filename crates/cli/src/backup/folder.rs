@@ -10,15 +10,12 @@ use bytesize::ByteSize;
 use holdfast::backup::folder::{self, Nodes, Point, Roster, Taken};
 use holdfast_admin::{Operator, Surveyor};
 use holdfast_transport::ClusterFile;
-use holdfast_wire::levels::Level;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, Role};
 
-use super::{
-    LOOK_INTERVAL, RestoreArgs, UNFINISHED, attach, await_readiness, close, load_target, open, take_turn,
-};
+use super::{RestoreArgs, UNFINISHED, attach, await_readiness, close, load_target, open, take_turn};
 use crate::options::ClusterOption;
-use crate::progress::{READY_TIMEOUT, meter};
+use crate::progress::meter;
 
 /// Run by a node: do the jobs of backups and restores that come on the standard input
 #[derive(clap::Args)]
@@ -46,21 +43,7 @@ impl Workers {
         file.require(Role::Operator)
             .context("only the operator may have the nodes read or write a folder")?;
         let mut surveyor = Surveyor::new(file)?;
-        let (mut view, began) = (surveyor.reach()?.view, Instant::now());
-        // A new cluster is healthy a moment before it writes at its level.
-        while view.level.written < Level::THIRD && view.level.required >= Level::THIRD {
-            ensure!(
-                began.elapsed() < READY_TIMEOUT,
-                "folders of backups need level 3, which the cluster reaches once every node is up, or removed. See `holdfast status`"
-            );
-            std::thread::sleep(LOOK_INTERVAL);
-            view = surveyor.reach()?.view;
-        }
-        // Nodes that have only just started know no level yet.
-        ensure!(
-            view.version == 0 || view.level.written >= Level::THIRD,
-            "folders of backups need level 3. Upgrade the nodes and run `holdfast upgrade --finish` first, or use a single file"
-        );
+        surveyor.reach()?;
         Ok(Workers(surveyor))
     }
 }

@@ -241,7 +241,6 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let restore = backup.fit_grown(&file.layout, space_bytes).with_context(cannot_restore)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
-    restore.check_level(&turn).with_context(cannot_restore)?;
     close(&mut operator, &turn, summary.checksum)?;
     restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;

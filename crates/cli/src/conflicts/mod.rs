@@ -14,9 +14,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use holdfast::Space;
-use holdfast_admin::{Holdup, Survey, Surveyor};
-use holdfast_wire::contention::{Event, Recent};
-use holdfast_wire::levels::{LEVELS, Level};
+use holdfast_admin::{Holdup, Surveyor};
 
 use self::causes::Report;
 use self::objects::Objects;
@@ -61,12 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let mut surveyor = Surveyor::new(&file)?;
     let survey = surveyor.reach()?;
-    let recent = if LEVELS.written(survey.view.level) >= Level::THIRD {
-        let recent = surveyor.contention(&survey, args.last);
-        recent.context("the root's leader, which has the counts, did not answer: see `holdfast status`")?
-    } else {
-        counted_by_homes(&survey)
-    };
+    let recent = surveyor.contention(&survey, args.last);
+    let recent =
+        recent.context("the root's leader, which has the counts, did not answer: see `holdfast status`")?;
     let replicas = survey.statuses().flat_map(|status| &status.replicas);
     let waiting: Vec<(u64, u64)> = replicas.flat_map(|replica| &replica.longest_lines).copied().collect();
     let spans = causes::spans_to_name(&recent.contention, &waiting);
@@ -90,15 +85,4 @@ fn to_json(report: &Report) -> serde_json::Result<String> {
         _ => it.into(),
     };
     Ok(serde_json::to_string_pretty(report)?.chars().map(escape).collect::<String>() + "\n")
-}
-
-/// Until an upgrade is finished, programs report nothing. The homes' leaders know their busiest lines, with no names and no period.
-fn counted_by_homes(survey: &Survey) -> Recent {
-    let mut recent = Recent::default();
-    let record = recent.contention.sections.entry(Default::default()).or_default();
-    for replica in survey.statuses().flat_map(|status| &status.replicas) {
-        record.retries += replica.conflicts;
-        replica.hottest.iter().for_each(|&(line, count)| record.count(Event::LostReading, line, count));
-    }
-    recent
 }

@@ -15,7 +15,6 @@ use holdfast_admin::local::{cluster_file_in, tail, tie_to_starter};
 use holdfast_admin::{Answer, GroupState, PortBook, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
 use holdfast_wire::keys::KeyId;
-use holdfast_wire::levels::Level;
 use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
@@ -343,9 +342,7 @@ impl<'a> Cluster<'a> {
     pub fn back_up(&mut self, path: &Path) -> anyhow::Result<Option<Floors>> {
         self.await_root()?;
         closing::close(&self.file)?;
-        let has_folders = self.surveyor.survey().view.level.written >= Level::THIRD;
-        let kind =
-            if has_folders && self.used_bytes() >= LEAST_BYTES_FOR_A_FOLDER { "--to" } else { "--out" };
+        let kind = if self.used_bytes() >= LEAST_BYTES_FOR_A_FOLDER { "--to" } else { "--out" };
         self.command(&["backup".as_ref(), kind.as_ref(), path.as_ref()], &AtomicBool::new(false))?;
         let survey = self.surveyor.survey();
         let floors = Floors::of(&survey, &Status::new(&self.file.layout, &survey));

@@ -10,7 +10,7 @@ use crossbeam_utils::CachePadded;
 use holdfast_wire::activity::Tally;
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
-use holdfast_wire::levels::{InForce, Level};
+use holdfast_wire::levels::InForce;
 use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::Timers;
@@ -52,7 +52,6 @@ pub struct Shared {
     elections: AtomicU64,
     root_heard_at: Mutex<Now>,
     /// In nanoseconds.
-    last_break_at: AtomicU64,
     /// A moment within the process's last pause.
     asleep_at: Mutex<Now>,
     /// In microseconds: how long this process must wait between two sections that claim. Zero unless it limps.
@@ -153,7 +152,6 @@ impl Shared {
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             elections: AtomicU64::new(0),
             root_heard_at: Mutex::new(Now::ZERO),
-            last_break_at: AtomicU64::new(0),
             asleep_at: Mutex::new(Now::ZERO),
             claim_interval_us: AtomicU64::new(0),
             last_resort: Mutex::default(),
@@ -369,19 +367,6 @@ impl Shared {
 
     pub(super) fn note_root_heard(&self, now: Now) {
         *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
-    }
-
-    /// When a link last went down or came back, or the root ended a long silence, at a level that has no timelines. The nodes may
-    /// have gone back to snapshots then, and nothing else shows that.
-    #[inline]
-    pub(super) fn last_break_at(&self) -> Now {
-        Now::from_nanos(self.last_break_at.load(Relaxed))
-    }
-
-    pub(super) fn note_break(&self, now: Now) {
-        if self.level().written < Level::THIRD {
-            self.last_break_at.store(now.as_nanos() as u64, Relaxed);
-        }
     }
 
     /// Waits for an epoch, for a try that is about to begin. If the process has slept through the time, that is no failure: the

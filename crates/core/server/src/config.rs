@@ -84,6 +84,8 @@ pub struct Config {
     pub held_commits: usize,
     /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
     pub age_step: Now,
+    /// Off only in tests of the defences that a new timeline would hide, since it keeps out all older messages.
+    pub draws_timelines: bool,
 }
 
 impl Config {
@@ -130,6 +132,7 @@ impl Config {
             first_feed_sequence: 0,
             held_commits: 256,
             age_step: AGE_STEP,
+            draws_timelines: true,
         }
     }
 

@@ -12,7 +12,7 @@ pub const LEVELS: Levels = match cfg!(feature = "next-level") {
     false => RELEASED,
     true => Levels { oldest: RELEASED.newest, newest: Level(RELEASED.newest.0 + 1) },
 };
-const RELEASED: Levels = Levels { oldest: Level::SECOND, newest: Level::THIRD };
+const RELEASED: Levels = Levels { oldest: Level::THIRD, newest: Level::FOURTH };
 
 /// The release that this build is of, for the operator.
 pub const RELEASE: &str = match cfg!(feature = "next-level") {
@@ -31,6 +31,8 @@ impl Level {
     pub const SECOND: Level = Level::new(2);
     /// That of release 0.4.
     pub const THIRD: Level = Level::new(3);
+    /// That of release 0.5.
+    pub const FOURTH: Level = Level::new(4);
 
     /// Levels are numbered from 1.
     pub const fn new(number: u8) -> Level {

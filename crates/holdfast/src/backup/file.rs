@@ -18,7 +18,7 @@ use crate::heap::{Merger, RootValue, Roots};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
 pub const FORMAT: u32 = 5;
-/// All its blocks are of the old era. It is written until the cluster is at level 3.
+/// All its blocks are of the old era.
 const FORMAT_WITHOUT_ERAS: u32 = 4;
 /// It has no [`ROOT`] record.
 const FORMAT_WITHOUT_LAYOUTS: u32 = 3;
@@ -59,17 +59,12 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut out: W, era: Era) -> io::Result<Writer<W>> {
-        let format = if era == Era::New { FORMAT } else { FORMAT_WITHOUT_ERAS };
-        out.write_all(&[&MAGIC[..], &format.to_le_bytes()].concat())?;
+    pub fn begin(mut out: W) -> io::Result<Writer<W>> {
+        out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
         Ok(Writer {
             out,
             record: Vec::new(),
-            summary: Summary {
-                checksum: format.into(),
-                needs_level_3: era == Era::New,
-                ..Summary::default()
-            },
+            summary: Summary { checksum: FORMAT.into(), ..Summary::default() },
         })
     }
 
@@ -113,12 +108,11 @@ impl<W: Write> Writer<W> {
 
     /// After all pages, and in address order.
     pub fn blocks(&mut self, blocks: &[(Bytes, Era)]) -> io::Result<()> {
-        let mark = if self.summary.needs_level_3 { NEW_ERA } else { 0 };
         self.summary.blocks += blocks.len();
         blocks.chunks(MAX_BODY_BYTES / 16).try_for_each(|blocks| {
             self.record(BLOCKS, |body| {
                 for (block, era) in blocks {
-                    let end = if *era == Era::New { block.end | mark } else { block.end };
+                    let end = if *era == Era::New { block.end | NEW_ERA } else { block.end };
                     body.extend([block.start, end].map(u64::to_le_bytes).as_flattened());
                 }
             })
@@ -224,8 +218,7 @@ pub fn read(
     let (mut roots, mut merger, mut last_start) = (Roots::new(), Merger::default(), 0);
     // The bounds of the new era's blocks that the merger holds.
     let mut new = BTreeSet::new();
-    let needs_level_3 = u32::from_le_bytes(format) == FORMAT;
-    let mut summary = Summary { checksum, needs_level_3, ..Summary::default() };
+    let mut summary = Summary { checksum, ..Summary::default() };
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
         fill(&mut head)?;
@@ -307,7 +300,7 @@ mod tests {
     #[test]
     fn any_cut_any_changed_byte_and_any_tail_is_refused() {
         let mut file = Vec::new();
-        let mut writer = Writer::begin(&mut file, Era::New).unwrap();
+        let mut writer = Writer::begin(&mut file).unwrap();
         writer.mark_as_salvaged().unwrap();
         let whole = |page| Lines { page, mask: u64::MAX };
         writer

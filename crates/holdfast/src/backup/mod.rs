@@ -61,19 +61,10 @@ pub enum BackupError {
     File(#[from] io::Error),
     /// Pass after pass, the copy came no closer to the space's present state, and it had no right to slow programs down.
     #[error(
-        "programs change the space faster than this machine can copy the changes. With the operator's file, a backup of a \
-         cluster at level 3 slows their writes until it has ended"
+        "programs change the space faster than this machine can copy the changes. With the operator's file, a backup \
+         slows their writes until it has ended"
     )]
     Outrun,
-    /// The file's format was chosen at level 2, and cannot hold what level 3 adds.
-    #[error("the cluster's upgrade was finished during this backup. Take it again")]
-    Upgraded,
-    /// The file was taken at level 3, and the cluster is below that.
-    #[error(
-        "it was taken at level 3, and this cluster is at a lower one. Upgrade its nodes and run `holdfast upgrade --finish` \
-         first, or restore an earlier backup"
-    )]
-    NeedsUpgrade,
     /// The file is cut short, or fails a check; the text says which.
     #[error("it is not a whole backup: {0}. Use another copy")]
     Damaged(&'static str),
@@ -128,8 +119,6 @@ pub struct Summary {
     pub checksum: u64,
     /// It was taken from a salvage. So it may lack commits, hold parts of sections, and hold tries that failed.
     pub is_salvaged: bool,
-    /// It was taken at level 3 or later, so programs of level 2 cannot use its collections.
-    pub needs_level_3: bool,
 }
 
 /// Attaches in order to [`take`] a backup. Unlike a program, that may be done with a salvage's file too, and while outcomes
@@ -154,10 +143,7 @@ pub fn take_limiting(
     progress: Progress<'_>,
     limit: Option<&dyn Fn(u64)>,
 ) -> Result<Summary, BackupError> {
-    let era = space.begin_async().era();
-    // Below level 3, the nodes know no limit.
-    let limit = limit.filter(|_| era == Era::New);
-    let mut writer = Writer::begin(out, era)?;
+    let mut writer = Writer::begin(out)?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }
@@ -183,9 +169,6 @@ pub fn take_limiting(
         writing.join().expect("writing does not panic")?;
         copied
     })?;
-    if space.begin_async().era() != era {
-        return Err(BackupError::Upgraded);
-    }
     write_books(writer, transcript)
 }
 

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::file::{self, Pages, Part};
 use super::stage::Stage;
 use super::{BackupError, Progress, Summary, copy, writers};
-use crate::heap::books::{Books, Era};
+use crate::heap::books::Books;
 use crate::heap::{Roots, Scribe, Sheets};
 use crate::{Error, Options, Space};
 
@@ -153,17 +153,8 @@ pub(super) fn explain(error: BackupError) -> BackupError {
 }
 
 impl Restore {
-    /// Fails if the cluster's level is too low for the backup. It writes nothing.
-    pub fn check_level(&self, turn: &Turn) -> Result<(), BackupError> {
-        if self.backup.summary.needs_level_3 && turn.space.begin_async().era() == Era::Old {
-            return Err(BackupError::NeedsUpgrade);
-        }
-        Ok(())
-    }
-
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
     pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
-        self.check_level(turn)?;
         let filled =
             Stage::begin(&turn.space, turn.epoch).and_then(|stage| self.fill(&turn.space, stage, progress));
         filled.map_err(explain)
@@ -255,13 +246,14 @@ mod tests {
     use crate::backup::file::Writer;
     use crate::backup::stage::RUNS_PER_SECTION;
     use crate::block_on;
+    use crate::heap::books::Era;
 
     /// Two users of one turn stand for two copies of one process.
     #[test]
     fn a_slower_copy_of_a_restore_undoes_nothing() {
         let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
         for pass in 0..2 {
             let page = (Extent::whole(0).into(), &[pass as u8 + 1; PAGE_BYTES][..]);
             writer.pages(pass, [page].into_iter()).unwrap();
@@ -286,7 +278,7 @@ mod tests {
     fn a_narrow_link_never_gets_a_whole_mebibyte_at_once() {
         let cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
         let pages = (0..3 * 256).map(|page| (Extent::whole(page).into(), &[1; PAGE_BYTES][..]));
         writer.pages(0, pages).unwrap();
         writer.end(&Roots::new()).unwrap();
@@ -344,7 +336,7 @@ mod tests {
         const PAGES: u64 = 256;
         let mut cluster = Cluster::start(1, 2);
         let path = cluster.folder().join("backup");
-        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
         for pass in 0..4 {
             let first = u64::from(pass) * PAGES;
             let content = |page| if page < first { &[0; PAGE_BYTES][..] } else { &[1; PAGE_BYTES] };
@@ -374,7 +366,7 @@ mod tests {
         let path = cluster.folder().join("backup");
         let run = RUN_BYTES;
         let blocks = vec![0..3 * run, 2 * run..10 * run, 3 * run..3 * run + 16, 10 * run..10 * run + 16];
-        let mut writer = Writer::begin(File::create(&path).unwrap(), Era::New).unwrap();
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
         writer.blocks(&Vec::from_iter(blocks.into_iter().map(|block| (block, Era::Old)))).unwrap();
         writer.end(&Roots::new()).unwrap();
         let backup = Backup::check(&path, &|_, _| {}).unwrap();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use holdfast_wire::space::LINE_BYTES;
 
 use super::claims::{self, Ticket};
-use super::handle::{Handle, Kind, damaged, expect_level_3, invalid};
+use super::handle::{Handle, Kind, damaged, invalid};
 use super::shard::{PRIORITY_BYTES, Shard};
 use super::{queue, slots};
 use crate::{Addr, AsyncSection, Error, Ptr, Result};
@@ -39,7 +39,6 @@ pub struct State {
 
 /// A barrier for so many members, of which none has joined.
 pub async fn create(section: &mut AsyncSection, parties: u64) -> Result<Handle> {
-    expect_level_3(section, "barriers")?;
     check_parties(parties)?;
     let queue = Handle::new(Kind::Queue, 1, PRIORITY_BYTES, 0)?;
     let bytes = 2 * Shard::of(&queue, 0).block_bytes + own_bytes(parties);

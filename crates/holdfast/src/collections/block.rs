@@ -76,15 +76,9 @@ impl Block {
     }
 
     /// One of `owner`'s first blocks, which must have been [checked](Handle::expect_own).
-    pub fn first(
-        section: &mut AsyncSection,
-        owner: &Handle,
-        addr: Addr,
-        stored: Vec<u8>,
-        entry_bytes: usize,
-    ) -> Result<Block> {
+    pub fn first(owner: &Handle, addr: Addr, stored: Vec<u8>, entry_bytes: usize) -> Result<Block> {
         let block = Block::parse(addr, stored, entry_bytes)?;
-        Ok(Block { serial: block.serial.max(owner.serial_to_store(section)), ..block })
+        Ok(Block { serial: block.serial.max(owner.serial_to_store()), ..block })
     }
 
     pub fn parse(addr: Addr, stored: Vec<u8>, entry_bytes: usize) -> Result<Block> {

@@ -9,7 +9,7 @@ use bytemuck::{Zeroable, cast};
 use futures_util::{FutureExt, StreamExt, stream};
 use holdfast_client::Mode;
 
-use super::handle::{Contents, Handle, expect_level_3, invalid};
+use super::handle::{Contents, Handle, invalid};
 use super::queue::{await_entry, check, check_value, choose};
 use super::shard::Shard;
 use super::slots::{self, Slot};
@@ -69,7 +69,6 @@ pub(super) fn begin_patrol(
     time_limit: Option<Duration>,
 ) -> Result<bool> {
     section.check()?;
-    expect_level_3(section, "claims")?;
     if time_limit == Some(Duration::ZERO) {
         return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
     }

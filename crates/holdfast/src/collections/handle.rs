@@ -4,7 +4,7 @@
 //! operation spends a round trip on a header, and no header is there for everybody to conflict on.
 
 use super::serial;
-use crate::heap::books::{Era, PAGE};
+use crate::heap::books::PAGE;
 use crate::space::OneCall;
 use crate::{Addr, AsyncSection, Error, Result};
 
@@ -73,13 +73,11 @@ impl Handle {
         self
     }
 
-    /// Gives it `count` empty units and, from level 3 on, a serial.
+    /// Gives it `count` empty units and a serial.
     pub(super) async fn allocate(mut self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
-        if section.era() == Era::New {
-            self = self.with_serial();
-            if self.is(Kind::Array) {
-                self.key_bytes = self.count.min(PAGE) as u32;
-            }
+        self = self.with_serial();
+        if self.is(Kind::Array) {
+            self.key_bytes = self.count.min(PAGE) as u32;
         }
         let bytes = usize::try_from(self.block_bytes(unit_bytes)).ok().filter(|&bytes| bytes < usize::MAX);
         let bytes = bytes.ok_or_else(|| invalid("this collection would be larger than any space"))?;
@@ -122,10 +120,6 @@ impl Handle {
 
     pub(super) fn is_salted(&self) -> bool {
         self.version() != UNSALTED_VERSION
-    }
-
-    pub(super) fn shrinking(self) -> Handle {
-        Handle { version: SHRINKING_VERSION, ..self }
     }
 
     pub(super) fn shrinks(&self) -> bool {
@@ -244,13 +238,6 @@ pub async fn whole<T>(
         Err(error) if was_open => Err(Box::pin(section.refuse_by_reads(error)).await),
         result => result.map_err(|error| section.fail(error)),
     }
-}
-
-pub(super) fn expect_level_3(section: &mut AsyncSection, what: &str) -> Result<()> {
-    if section.era() == Era::Old {
-        return Err(invalid(format!("{what} need level 3: run `holdfast upgrade --finish` first")));
-    }
-    Ok(())
 }
 
 #[cold]

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use super::claims::{self, Ticket};
-use super::handle::{Handle, Kind, expect_level_3};
+use super::handle::{Handle, Kind};
 use super::queue;
 use crate::{AsyncSection, Result};
 
 /// A lock that nobody holds.
 pub async fn create(section: &mut AsyncSection) -> Result<Handle> {
-    expect_level_3(section, "locks")?;
     let queue = queue::create(section, 0, 1).await?;
     queue::push(section, &queue, 0, &[]).await?;
     Ok(queue.renamed(Kind::Lock, 1))

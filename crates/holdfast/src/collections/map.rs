@@ -41,7 +41,6 @@ pub async fn create(
         _ => Handle::new(Kind::Map, MIN_FIRST_BUCKETS, key_bytes, value_bytes)?,
     };
     map.expect(Kind::Map)?;
-    map = map.shrinking();
     // At half full, about one bucket in fifty has overflowed.
     let half_bucket = (bucket_bytes(&map) - HEADER_BYTES) / map.entry_bytes() / 2;
     map.count = expected.div_ceil(half_bucket as u64).max(MIN_FIRST_BUCKETS);
@@ -220,13 +219,13 @@ async fn load_bucket(section: &mut AsyncSection, map: &Handle, addr: Addr, depth
         return Block::load(section, addr, bucket_bytes(map), map.entry_bytes()).await;
     }
     let mut stored = vec![0; bucket_bytes(map)];
-    if map.leans_on_heap(section) {
+    if map.leans_on_heap() {
         // Boxed, so that the rare path does not make every operation's future larger.
         Box::pin(map.prefetch(section, &[(addr, stored.len())])).await?;
     }
     section.read(addr, &mut stored).await?;
     map.expect_own(section, &stored, stored.len()).await?;
-    Block::first(section, map, addr, stored, map.entry_bytes())
+    Block::first(map, addr, stored, map.entry_bytes())
 }
 
 /// The bucket where a key is, or would go.

@@ -6,13 +6,12 @@
 //!
 //! A handle from before level 3 has no room for a serial of its own, and nobody knows where its copies are. All such collections
 //! share [`OLD_SERIAL`], which each first block gains when it is next written. Until then the heap tells whether the collection's
-//! memory has been allocated since [that era](Era::Old), in which no more collections are made.
+//! memory has been allocated since [that era](crate::heap::books::Era::Old), in which no more collections are made.
 
 use holdfast_wire::space::LINE_BYTES;
 
 use super::block::Header;
 use super::handle::{Handle, Kind};
-use crate::heap::books::Era;
 use crate::space::witnesses::{Proof, Witness, was_destroyed};
 use crate::{Addr, AsyncSection, Ptr, Result, chance};
 
@@ -64,8 +63,8 @@ impl Handle {
     }
 
     /// What a first block that is written now gets for its serial.
-    pub(super) fn serial_to_store(&self, section: &mut AsyncSection) -> u64 {
-        self.serial().unwrap_or(if section.era() == Era::New { OLD_SERIAL } else { 0 })
+    pub(super) fn serial_to_store(&self) -> u64 {
+        self.serial().unwrap_or(OLD_SERIAL)
     }
 
     /// Fails unless the first block that begins with this line is this collection's. A bucket or a whole shard has `unit_bytes`.
@@ -76,15 +75,11 @@ impl Handle {
         unit_bytes: usize,
     ) -> Result<()> {
         let found = Header::parse(line).serial;
-        if found == self.serial().unwrap_or(OLD_SERIAL) {
+        if found == self.serial_to_store() {
             return Ok(());
         }
         if found != 0 || self.serial().is_some() && !self.has_seal() {
             return Err(was_destroyed(self.addr()));
-        }
-        // Before level 3 the heap can only tell whether the memory is free, which leaves it blank.
-        if self.serial().is_none() && section.era() == Era::Old && !is_blank(line) {
-            return Ok(());
         }
         // Boxed, so that the rare path does not make every operation's future larger.
         Box::pin(section.ask_witness(self.witness(unit_bytes))).await
@@ -92,14 +87,14 @@ impl Handle {
 
     /// Fetches some first blocks, and with them what [`Handle::expect_own`] may need of the heap.
     pub(super) async fn prefetch(&self, section: &mut AsyncSection, ranges: &[(Addr, usize)]) -> Result<()> {
-        if self.leans_on_heap(section) {
+        if self.leans_on_heap() {
             return section.prefetch_with(Witness::in_heap(self.addr()), ranges).await;
         }
         section.prefetch(ranges).await
     }
 
-    pub(super) fn leans_on_heap(&self, section: &mut AsyncSection) -> bool {
-        self.serial().is_none() && section.era() == Era::New
+    pub(super) fn leans_on_heap(&self) -> bool {
+        self.serial().is_none()
     }
 }
 

@@ -62,10 +62,8 @@ impl Shard {
 
     /// Fails unless the front or the root that begins with this line is this queue's.
     async fn expect_own(self, section: &mut AsyncSection, addr: Addr, line: &[u8]) -> Result<()> {
-        // Whoever finds the root empty goes on to the front. And before level 3, the heap would add nothing to
-        // `mark_destroyed` but conflicts with the queue's neighbours.
-        let is_old_and_small = self.queue.serial_to_store(section) == 0 && self.outlasts_free();
-        if is_blank(line) && (addr == self.root() || is_old_and_small) {
+        // Whoever finds the root empty goes on to the front.
+        if is_blank(line) && addr == self.root() {
             return Ok(());
         }
         self.queue.expect_own(section, line, 2 * self.block_bytes).await
@@ -116,7 +114,7 @@ impl Shard {
         section.prefetch(&[(self.root(), LINE_BYTES)]).await?;
         section.glance(self.root(), &mut line).await?;
         let Header { table, serial, .. } = Header::parse(&line);
-        if table != 0 && serial == self.queue.serial_to_store(section) {
+        if table != 0 && serial == self.queue.serial_to_store() {
             return Ok(Some(Addr(table)));
         }
         self.slots(section).await
@@ -381,7 +379,7 @@ impl Shard {
         let mut stored = vec![0; self.block_bytes];
         section.read(addr, &mut stored).await?;
         self.expect_own(section, addr, &stored).await?;
-        Block::first(section, &self.queue, addr, stored, entry_bytes)
+        Block::first(&self.queue, addr, stored, entry_bytes)
     }
 
     /// Loads the root, or a block below it, which must be of the given height and not empty.

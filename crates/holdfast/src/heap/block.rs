@@ -91,8 +91,7 @@ impl Block {
         {
             return Ok(false);
         }
-        let era = memory.era();
-        self.record(memory, Some(era))?;
+        self.record(memory, Some(Era::New))?;
         // Programs can write to memory that nobody allocated, so what `release` left cannot be trusted.
         match len_of(&self.data) {
             len if len < PAGE => memory.write(self.data.start, &[0; PAGE as usize][..len as usize])?,

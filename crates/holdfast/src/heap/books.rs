@@ -12,7 +12,6 @@
 //! are marked.
 
 use holdfast_wire::Layout;
-use holdfast_wire::levels::Level;
 use holdfast_wire::shelves::Shelves;
 pub(crate) use holdfast_wire::shelves::{ENTRY_BYTES, FAN_OUT, GRANULE, ROOT_SHELF_BYTES};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
@@ -272,17 +271,12 @@ pub(crate) const HEADER_BYTES: usize = (1 + DIGITS as usize) * ENTRY_BYTES as us
 /// When a block was allocated. A collection that has no serial is refused in a block of the new era, since none is made there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Era {
-    /// By a try that did not know of level 3.
+    /// Before the cluster reached level 3.
     Old,
     New,
 }
 
 impl Era {
-    /// That of what is allocated once a cluster requires this level.
-    pub fn at(level: Level) -> Era {
-        if level >= Level::THIRD { Era::New } else { Era::Old }
-    }
-
     /// That of the block that starts with these entries, if one does.
     pub fn of(entries: &[u8]) -> Option<Era> {
         let entry = each_entry(entries).next().filter(|&entry| is_start(entry))?;

@@ -5,7 +5,6 @@ use std::ops::Range;
 use holdfast_wire::space::LINE_BYTES;
 use smallvec::SmallVec;
 
-use super::books::Era;
 use crate::{Error, Result};
 
 /// Some bytes, by protocol offset.
@@ -29,11 +28,6 @@ pub(crate) trait Memory {
     fn add(&mut self, offset: u64, delta: i64) -> Result<()>;
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
-
-    /// That of all the blocks that the try allocates.
-    fn era(&mut self) -> Era {
-        Era::New
-    }
 
     /// Like `prefetch`, but gives up and says so if that takes long. Memory that never waits need do nothing.
     async fn prefetch_briefly(&mut self, _ranges: &[Bytes]) -> Result<bool> {

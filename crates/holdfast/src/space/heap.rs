@@ -33,8 +33,6 @@ pub(crate) struct SpaceState {
 pub(crate) struct TryState {
     allocator: Option<Box<Allocator>>,
     pub(super) witnesses: Witnesses,
-    /// Fixed at its first use, so that a collection agrees with its block even if the level rises meanwhile.
-    era: Option<Era>,
     pub(crate) has_kept_layout: bool,
 }
 
@@ -232,18 +230,13 @@ impl AsyncSection {
         Ok(survey::block_at(section.books(), *section, offset).await?.map(Allocation::from))
     }
 
-    /// That of the blocks that this try allocates.
-    pub(crate) fn era(&mut self) -> Era {
-        *self.heap.era.get_or_insert_with(|| Era::at(self.attempt.required_level()))
-    }
-
     /// Whether one live block of the old era holds all these bytes. At a block's start that reads one line of the books, which no
     /// other block shares if this one has a page or more.
     pub(super) async fn is_in_old_block(&mut self, addr: Addr, len: u64) -> Result<bool> {
         let (offset, books) = (self.books().offset_of(addr), self.books());
         let holds = |block: &Bytes| block.end - offset >= len;
         if self.is_private(offset) {
-            return Ok(self.private_block_at(offset).filter(holds).is_some() && self.era() == Era::Old);
+            return Ok(false);
         }
         let block = match survey::block_from(books, self, offset).await? {
             None => self.block_around(offset).await?,
@@ -469,10 +462,6 @@ impl Memory for AsyncSection {
             return Ok(false);
         }
         self.attempt.prefetch_unclaimed(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
-    }
-
-    fn era(&mut self) -> Era {
-        AsyncSection::era(self)
     }
 
     fn is_reachable(&self, offset: u64) -> bool {

@@ -6,7 +6,6 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::Death;
 use holdfast_sim::{Micros, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryId;
-use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::outcome::Outcome::{self, Aborted, Committed, Forgotten};
 use holdfast_wire::{GroupId, Peer};
 
@@ -20,15 +19,9 @@ pub fn stage_with_quick_days() -> (World, Peer, Peer) {
     stage_with(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) })
 }
 
-/// No epoch expires at level 2.
-pub fn at_level_2(setup: Setup) -> Setup {
-    Setup { levels: Levels { oldest: Level::SECOND, newest: Level::SECOND }, ..setup }
-}
-
-/// Two quick days are days at level 2. At level 3 the steps are longer, so that `waits` of them take most of one day.
-pub fn at_both_levels(waits: u32) -> [Setup; 2] {
-    let setup = |age_step| Setup { age_step: Some(age_step), ..Setup::new(5, 2, 3) };
-    [at_level_2(setup(QUICK_AGE_STEP)), setup(QUICK_AGE_STEP * (2 * waits + 1))]
+/// Its steps are so long that `waits` times two quick days take most of one day.
+pub fn with_most_of_a_day(waits: u32) -> Setup {
+    Setup { age_step: Some(QUICK_AGE_STEP * (2 * waits + 1)), ..Setup::new(5, 2, 3) }
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Outcome {
@@ -137,13 +130,9 @@ fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
 }
 
 #[test]
-fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
-    let cases = [(true, Committed), (false, Aborted)];
-    for ((arrives, outcome), setup) in
-        cases.into_iter().flat_map(|it| at_both_levels(3).map(|setup| (it, setup)))
-    {
-        let is_at_level_2 = setup.levels.newest == Level::SECOND;
-        let (mut world, a, b) = stage_with(setup);
+fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_most_of_a_day() {
+    for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
+        let (mut world, a, b) = stage_with(with_most_of_a_day(3));
         let earlier = commit_at_home_0(&mut world, a);
         let mut attempt = write_both(&mut world, a);
         let id = attempt.id();
@@ -155,7 +144,7 @@ fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
         assert_eq!(world.finish(commit), Err(Failure::Unknown));
         world.run_for(2 * QUICK_DAY);
         fail_over(&mut world, 0);
-        assert_eq!(ask(&mut world, b, earlier), if is_at_level_2 { Forgotten } else { Committed });
+        assert_eq!(ask(&mut world, b, earlier), Committed);
         assert_eq!(ask(&mut world, b, id), outcome);
         world.run_for(2 * QUICK_DAY);
 
@@ -169,7 +158,7 @@ fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
 }
 
 #[test]
-fn at_level_3_it_lasts_for_a_day_after_the_fence_and_is_then_forgotten() {
+fn an_outcome_lasts_for_a_day_after_the_fence_and_is_then_forgotten() {
     for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
         let (mut world, a, b) = stage_with_quick_days();
         let mut attempt = write_both(&mut world, a);
@@ -208,23 +197,22 @@ fn an_owners_day_does_not_run_while_its_try_is_undecided() {
 
 /// As in `hf_run` with a long timeout.
 #[test]
-fn a_commit_that_waits_for_days_gets_its_answer() {
-    for setup in at_both_levels(1) {
-        let (mut world, a, _) = stage_with(setup);
-        world.intercept(is_yes);
-        let commit = world.spawn(a, async move |mut program| {
-            program.timeout = Duration::from_secs(3600);
-            let mut attempt = program.begin(Mode::Writing);
-            put(&mut attempt, X, 1);
-            attempt.commit().await
-        });
-        world.run_for(SECOND / 100);
-        let links = world.isolate(&[a]);
-        assert!(!world.stop_intercepting().is_empty());
-        world.run_for(2 * QUICK_DAY);
-        world.mend(&links);
-        assert_eq!(world.finish(commit), Ok(()));
-    }
+fn a_commit_that_waits_for_most_of_a_day_gets_its_answer() {
+    let setup = with_most_of_a_day(1);
+    let (mut world, a, _) = stage_with(setup);
+    world.intercept(is_yes);
+    let commit = world.spawn(a, async move |mut program| {
+        program.timeout = Duration::from_secs(3600);
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, X, 1);
+        attempt.commit().await
+    });
+    world.run_for(SECOND / 100);
+    let links = world.isolate(&[a]);
+    assert!(!world.stop_intercepting().is_empty());
+    world.run_for(2 * QUICK_DAY);
+    world.mend(&links);
+    assert_eq!(world.finish(commit), Ok(()));
 }
 
 #[test]

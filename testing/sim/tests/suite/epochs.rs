@@ -11,7 +11,7 @@ use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{GroupId, Message, Peer};
 
-use crate::doubts::{QUICK_AGE_STEP, QUICK_DAY, at_level_2};
+use crate::doubts::{QUICK_AGE_STEP, QUICK_DAY};
 use crate::stage::*;
 
 const HOMES: u64 = 8;
@@ -57,11 +57,6 @@ fn fence(world: &mut World, peer: Peer) {
 /// Each node has 64 KiB beside its pages. One program is in doubt throughout, and comes back only when no epoch is to be had.
 #[test]
 fn a_witness_does_not_grow_with_the_number_of_programs_that_have_crashed() {
-    crash_programs_until_one_is_refused(at_level_2);
-}
-
-#[test]
-fn nor_does_it_within_a_day_at_level_3() {
     crash_programs_until_one_is_refused(within_a_day);
 }
 
@@ -130,7 +125,7 @@ fn crash_programs_until_one_is_refused(adapt: fn(Setup) -> Setup) {
     assert!(joins(&mut world, doubter));
 }
 
-/// At level 2 these nodes refuse programs after a hundred or so. Each crashes before it can acknowledge its outcomes.
+/// If nothing expired, these nodes would refuse programs after a hundred or so. Each crashes before it can acknowledge its outcomes.
 #[test]
 fn programs_may_come_and_go_for_ever() {
     let setup = Setup {
@@ -229,33 +224,32 @@ fn with_one_node_full_of_outcomes(adapt: fn(Setup) -> Setup) -> World {
 
 #[test]
 fn a_node_that_is_full_of_outcomes_keeps_no_backup_out_and_nobody_once_it_is_stopped() {
-    for mut world in [at_level_2, within_a_day].map(with_one_node_full_of_outcomes) {
-        let percent = |world: &World| world.node(2).unwrap().status(false).fullness.memory_percent;
-        let before = percent(&world);
-        for _ in 0..20 {
-            let backup = world.attach_for(Purpose::Backup);
-            assert!(joins(&mut world, backup), "a backup is refused");
-            let pages = world.perform(backup, async |program| {
-                let (mut copier, mut attempt) =
-                    (Copier::new(1 << 20, &Default::default()), program.begin(Mode::ReadOnly));
-                let mut pages = 0;
-                while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
-                    pages += changes.iter().flat_map(|it| it.pages()).count() as u64;
-                }
-                pages
-            });
-            assert_eq!(pages, HOMES);
-            world.detach(backup);
-        }
-        assert!(percent(&world) <= before);
-
-        let peer = world.attach();
-        assert!(!joins(&mut world, peer));
-        world.kill(Peer::Node(2), Death::Killed);
-        world.run_for(5 * SECOND);
-        assert!(joins(&mut world, peer));
-        write_at_every_home(&mut world, peer);
+    let mut world = with_one_node_full_of_outcomes(within_a_day);
+    let percent = |world: &World| world.node(2).unwrap().status(false).fullness.memory_percent;
+    let before = percent(&world);
+    for _ in 0..20 {
+        let backup = world.attach_for(Purpose::Backup);
+        assert!(joins(&mut world, backup), "a backup is refused");
+        let pages = world.perform(backup, async |program| {
+            let (mut copier, mut attempt) =
+                (Copier::new(1 << 20, &Default::default()), program.begin(Mode::ReadOnly));
+            let mut pages = 0;
+            while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {
+                pages += changes.iter().flat_map(|it| it.pages()).count() as u64;
+            }
+            pages
+        });
+        assert_eq!(pages, HOMES);
+        world.detach(backup);
     }
+    assert!(percent(&world) <= before);
+
+    let peer = world.attach();
+    assert!(!joins(&mut world, peer));
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(5 * SECOND);
+    assert!(joins(&mut world, peer));
+    write_at_every_home(&mut world, peer);
 }
 
 /// The program commits and is fenced until it does not rejoin, which must be soon. Its bound is that of a few epochs.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use holdfast_client::Shared;
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Setup, World};
+use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::view::size::Stage;
 use holdfast_wire::{GroupId, Peer};
@@ -70,9 +71,9 @@ fn it_ends_whichever_stage_the_roots_leader_or_every_node_dies_in() {
 }
 
 #[test]
-fn a_cluster_that_older_programs_may_use_does_not_grow() {
-    let [second, _] = with_and_without_timelines(Setup::new(3, 2, 3));
-    let (mut world, ..) = stage_with(second);
+fn an_order_to_grow_below_level_3_has_no_effect() {
+    let levels = Levels { oldest: Level::SECOND, newest: Level::SECOND };
+    let (mut world, ..) = stage_with(Setup { levels, ..Setup::new(3, 2, 3) });
     order_growth(&mut world);
     world.run_for(3 * SECOND);
     assert_eq!(world.view().unwrap().size, Default::default());

@@ -2,6 +2,7 @@
 
 use holdfast_sim::world::{Death, World};
 use holdfast_sim::{SECOND, Setup};
+use holdfast_wire::identity::TimelineId;
 use holdfast_wire::levels::{InForce, Level, Levels};
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{GroupId, Peer};
@@ -92,5 +93,7 @@ fn a_new_cluster_begins_at_the_newest_level() {
 
 #[test]
 fn a_stopped_cluster_that_skips_releases_goes_to_the_oldest_level_of_the_new_one() {
-    await_level(&mut stage_installing(speaking(3, 4)), at(3, 3));
+    let mut world = stage_installing(speaking(3, 4));
+    await_level(&mut world, at(3, 3));
+    assert_ne!(world.view().unwrap().timeline, TimelineId::NONE);
 }

@@ -3,7 +3,6 @@
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::message::{Decision, RootReply, Vote};
 use holdfast_wire::{Message, Peer, Time};
 
@@ -54,18 +53,15 @@ fn is_sweeps_stamp(envelope: &Envelope) -> bool {
 }
 
 #[test]
-fn the_first_read_leaves_before_the_stamp_at_level_3_only_and_is_not_shown_before_it() {
-    for newest in [Level::SECOND, Level::THIRD] {
-        let (mut world, a, _) =
-            stage_with(Setup { levels: Levels { oldest: Level::SECOND, newest }, ..early() });
-        world.intercept(is_stamp);
-        let job = world.spawn(a, async |program| look(&mut program.begin(Mode::Writing), Y).await);
-        assert_eq!(world.run_until_sent(50 * MILLI, is_data).is_some(), newest == Level::THIRD);
-        world.run_for(50 * MILLI);
-        assert!(!job.is_done());
-        world.stop_intercepting();
-        assert_eq!(world.finish(job), Ok(0));
-    }
+fn the_first_read_leaves_before_the_stamp_and_is_not_shown_before_it() {
+    let (mut world, a, _) = stage_with(early());
+    world.intercept(is_stamp);
+    let job = world.spawn(a, async |program| look(&mut program.begin(Mode::Writing), Y).await);
+    assert!(world.run_until_sent(50 * MILLI, is_data).is_some());
+    world.run_for(50 * MILLI);
+    assert!(!job.is_done());
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(0));
 }
 
 #[test]

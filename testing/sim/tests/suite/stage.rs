@@ -6,7 +6,6 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::message::{ReplicaBody, RootRequest};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::status::ReplicaStatus;
@@ -54,10 +53,9 @@ pub fn stage_with_seed(setup: Setup, seed: u64) -> (World, Peer, Peer) {
     (world, a, b)
 }
 
-/// At level 3, a restart of most of the root begins a timeline. That keeps out all older messages, and so hides whatever else should.
+/// A restart of most of the root begins a timeline. That keeps out all older messages, and so hides whatever else should.
 pub fn with_and_without_timelines(setup: Setup) -> [Setup; 2] {
-    [Level::SECOND, Level::THIRD]
-        .map(|newest| Setup { levels: Levels { oldest: Level::SECOND, newest }, ..setup.clone() })
+    [false, true].map(|draws_timelines| Setup { draws_timelines, ..setup.clone() })
 }
 
 pub fn await_whole(world: &mut World) {

@@ -6,7 +6,6 @@ use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::Death;
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
-use holdfast_wire::levels::{LEVELS, Levels};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use holdfast_wire::{GroupId, NodeId, Peer};
 
@@ -240,12 +239,6 @@ fn a_node_that_restarts_with_more_data_than_memory_keeps_its_room_on_a_slow_disk
     assert_eq!(scene.store(PAGES + STEP..PAGES + 4 * STEP), Ok(()));
     scene.await_agreement();
     scene.assert_whole(0..PAGES);
-}
-
-/// Its directories and streams then hold nothing that the last release cannot read.
-#[test]
-fn a_cluster_that_could_still_go_back_has_no_cold_page() {
-    Scene::empty(Setup { levels: Levels { newest: LEVELS.oldest, ..LEVELS }, ..setup() }).assert_never_cold();
 }
 
 #[test]

@@ -29,12 +29,11 @@ impl<P: Port> Try<P> {
         Ok(Moment { stamp, asked_at: self.this.began, timeline: self.this.caller.timeline })
     }
 
-    /// The latest moment that a try of this coordinator has [shared](Try::share_moment), unless the nodes may have gone back since.
+    /// The latest moment that a try of this coordinator has [shared](Try::share_moment).
     #[inline]
     pub fn recent_moment(&self) -> Option<Moment> {
         let (stamp, asked_at) = self.this.slot_map.cache.recent.get()?;
-        let moment = Moment { stamp, asked_at, timeline: self.this.caller.timeline };
-        (asked_at > self.shared.last_break_at()).then_some(moment)
+        Some(Moment { stamp, asked_at, timeline: self.this.caller.timeline })
     }
 
     /// Takes the try's [moment](Try::moment), and leaves it for later tries. Only one coordinator of a program may do that.

@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::message::{HomeReply, LinesAhead, ReadAhead, Subscriber};
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, RUN_BYTES};
 use holdfast_wire::time::Now;
@@ -183,8 +182,7 @@ impl<P: Port> Try<P> {
         if ahead.is_empty() {
             return Vec::new();
         }
-        let may_guess =
-            !self.history.claims_each_step() && LEVELS.written(self.shared.level()) >= Level::THIRD;
+        let may_guess = !self.history.claims_each_step();
         let (cache, mut by_home) = (&self.this.slot_map.cache, BTreeMap::<HomeId, Vec<Lines>>::new());
         *subscriber = subscriber.filter(|_| cache.has_room(ahead.len() * PAGE_BYTES));
         let subscriber = *subscriber;

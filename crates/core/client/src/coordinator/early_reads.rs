@@ -3,7 +3,6 @@
 //! That saves a round trip to the root. The homes *pin* the lines, so that the bytes still hold at a time after the try began. A write
 //! to a pinned line waits for a moment, so it pays only while tries seldom meet. `crates/core/protocol.md` has the rules.
 
-use holdfast_wire::levels::Level;
 use holdfast_wire::message::PinId;
 
 use super::Coordinator;
@@ -47,7 +46,6 @@ impl<T> Coordinator<T> {
     pub(super) fn may_read_early(&self, asked: &Questions) -> bool {
         asked.may_be_early
             && self.early_reads.pays()
-            && self.view().level.written >= Level::THIRD
             && self.stamper.is_prompt(&self.clock)
             && !self.shared.limps()
     }

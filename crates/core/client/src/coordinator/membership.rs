@@ -10,7 +10,7 @@
 //!
 //! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,7 +86,6 @@ pub struct Membership {
     /// When a beat was last answered.
     beaten_at: Now,
     /// The nodes that have not been heard since their links went down.
-    unlinked: BTreeSet<NodeId>,
     shared: Arc<Shared>,
 }
 
@@ -130,7 +129,6 @@ impl Membership {
             secret: None,
             proved: 0,
             beaten_at: now,
-            unlinked: BTreeSet::new(),
             shared,
         }
     }
@@ -391,7 +389,6 @@ impl Membership {
         let share = CHORE_INTERVAL * router.view().computes.len() as u32 / REPORTS_PER_INTERVAL;
         self.next_report = clock.now() + share.max(CHORE_INTERVAL);
         if let Some(report) = self.shared.contention.take()
-            && LEVELS.written(self.shared.level()) >= holdfast_wire::levels::Level::THIRD
             && Peer::Compute(self.voice.name).is_trusted()
         {
             self.tell_root(RootRequest::Contention(Box::new(report)), clock, router);
@@ -468,9 +465,6 @@ impl Membership {
     /// The root has answered a beat, and its view has been taken in.
     pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
         self.shared.note_root_heard(clock.now());
-        if clock.since(self.beaten_at) > self.fence_after {
-            self.shared.note_break(clock.now());
-        }
         self.beaten_at = clock.now();
         if !std::mem::replace(&mut self.knows_time, true) {
             clock.sweep_now();
@@ -499,17 +493,8 @@ impl Membership {
     }
 
     #[inline]
-    pub fn hear_node(&mut self, node: NodeId, clock: &Clock) {
+    pub fn hear_node(&mut self, clock: &Clock) {
         self.heard_any_node_at = clock.now();
-        if self.unlinked.remove(&node) {
-            self.shared.note_break(clock.now());
-        }
-    }
-
-    pub fn lose_link(&mut self, node: NodeId, clock: &Clock) {
-        if self.unlinked.insert(node) {
-            self.shared.note_break(clock.now());
-        }
     }
 
     pub fn follow_root(&mut self, leader: Option<NodeId>, clock: &Clock) {

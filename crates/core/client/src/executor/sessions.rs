@@ -9,7 +9,6 @@ use std::time::Duration;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::{Channel, HEARTBEAT};
 use holdfast_wire::ids::{Age, Epoch, HomeId};
-use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::message::{
     CLAIM_LAPSE, Event, ExecutorKey, FromExecutor, Order, Reach, SessionId, ToExecutor,
 };
@@ -96,10 +95,6 @@ impl Sessions {
 
     pub fn time(&self) -> Time {
         self.time
-    }
-
-    pub fn has_level_3(&self) -> bool {
-        LEVELS.written(self.shared.level()) >= Level::THIRD
     }
 
     fn session(&self, home: HomeId) -> Option<&Session> {

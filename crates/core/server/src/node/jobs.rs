@@ -4,7 +4,6 @@ use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use holdfast_wire::ids::Peer;
-use holdfast_wire::levels::Level;
 
 use super::Node;
 
@@ -13,9 +12,6 @@ const MOST_WAITING: usize = 16;
 
 impl Node {
     pub(super) fn handle_jobs(&mut self, from: Peer, order: Bytes, write_bytes_per_s: Option<u64>) {
-        if self.cx.view.level.required < Level::THIRD {
-            return;
-        }
         if let Some(limit) = write_bytes_per_s.and_then(NonZeroU64::new) {
             // It lapses unless it is renewed, so a command that dies holds nobody up.
             self.cx.shared.write_limit = Some((limit, self.cx.clock.now + self.cx.timers.probation));

@@ -3,7 +3,6 @@
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::Epoch;
-use holdfast_wire::levels::Level;
 use holdfast_wire::time::Now;
 use holdfast_wire::view::{Change, View};
 
@@ -16,8 +15,7 @@ const MOST_SKIPPED_AT_ONCE: usize = 1024;
 /// nodes have not gone back. It goes by the log and not by the election, whose winner may die before it has logged anything.
 pub(super) fn first_change(view: &View, cx: &mut Host) -> Option<Change> {
     let is_continued = view.processes.get(&cx.me()).is_some_and(|it| it.process == cx.identity.process);
-    // A new cluster serves before its level is written, and may be copied then. Older releases are refused already.
-    let is_due = !is_continued && view.level.required >= Level::THIRD && !planted(Bug::TimelineNeverChanges);
+    let is_due = !is_continued && cx.shared.config.draws_timelines && !planted(Bug::TimelineNeverChanges);
     is_due.then(|| Change::Timeline(TimelineId::drawn_from(cx.random())))
 }
 

@@ -16,7 +16,6 @@ use crate::backup::restore::explain;
 use crate::backup::spool::Spool;
 use crate::backup::stage::Stage;
 use crate::backup::{self, Backup, BackupError, Progress, Turn};
-use crate::heap::books::Era;
 use crate::heap::{Paper, Transcript};
 
 /// A point that has been found whole, and to fit one cluster.
@@ -74,7 +73,7 @@ impl Point {
             )?;
         }
         let mut file = tempfile::tempfile()?;
-        backup::write_books(Writer::begin(BufWriter::new(&file), Era::New)?, transcript)?;
+        backup::write_books(Writer::begin(BufWriter::new(&file))?, transcript)?;
         file.rewind()?;
         Backup::read(file, &|_, _| {})
     }

@@ -14,7 +14,7 @@ pub use scan::{Direction, range, walk};
 use self::node::Tree;
 use self::order::Key;
 use self::search::Part;
-use super::handle::{Handle, Kind, expect_level_3, invalid};
+use super::handle::{Handle, Kind, invalid};
 use crate::{Addr, AsyncSection, Ptr, Result};
 
 /// How many keys share a round trip.
@@ -27,7 +27,6 @@ pub async fn create(
     value_bytes: usize,
     order: Order,
 ) -> Result<Handle> {
-    expect_level_3(section, "ordered maps")?;
     order.check(key_bytes)?;
     let mut map = Handle::new(Kind::OrderedMap, order.0, key_bytes, value_bytes)?.with_serial();
     map.addr = section.alloc(Tree::of(&map)?.node_bytes, Addr::NULL).await?.0;

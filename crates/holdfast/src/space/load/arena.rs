@@ -119,13 +119,13 @@ impl Arena {
     }
 
     /// The block's memory must be free, and is then zero.
-    pub fn enter(&mut self, block: Bytes, era: Era) {
+    pub fn enter(&mut self, block: Bytes) {
         let is_long = len_of(&block) >= RUN_BYTES;
         for part in parts_of(&block) {
             books::fill_inside(self.entries_mut(&part));
             self.run_at(part.start).used_bytes += if is_long { 0 } else { len_of(&part) as u32 };
         }
-        let header = books::header(len_of(&block), era);
+        let header = books::header(len_of(&block), Era::New);
         self.entries_mut(&block)[..header.len()].copy_from_slice(&header);
         if is_long {
             self.long_blocks.insert(block.start, block.end);

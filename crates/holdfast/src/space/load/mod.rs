@@ -193,12 +193,11 @@ impl AsyncSection {
     pub(crate) async fn alloc_private(&mut self, len: u64) -> Result<Option<u64>> {
         self.check()?;
         let Some(len) = rounded(len).filter(|&len| len <= self.space().len_bytes()) else { return Ok(None) };
-        let era = self.era();
-        if let Some(start) = self.loading().heap.alloc(len, era) {
+        if let Some(start) = self.loading().heap.alloc(len) {
             return Ok(Some(start));
         }
         self.reserve(len).await?;
-        Ok(self.loading().heap.alloc(len, era))
+        Ok(self.loading().heap.alloc(len))
     }
 
     /// The load's own reservations change the heap's books, so a try that had read those would lose for ever.

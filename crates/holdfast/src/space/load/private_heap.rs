@@ -6,7 +6,7 @@ use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashMap;
 
 use super::arena::Arena;
-use crate::heap::books::{CELL, Era, PAGE};
+use crate::heap::books::{CELL, PAGE};
 use crate::heap::memory::{Bytes, len_of};
 use crate::heap::patch::preferred_alignment;
 
@@ -65,9 +65,9 @@ impl PrivateHeap {
     }
 
     /// `len` is rounded as the heap does. None if another arena is needed.
-    pub fn alloc(&mut self, len: u64, era: Era) -> Option<u64> {
+    pub fn alloc(&mut self, len: u64) -> Option<u64> {
         let start = self.freed.get_mut(&len).and_then(Vec::pop).or_else(|| self.take_fresh(len))?;
-        self.arena_at(start)?.enter(start..start + len, era);
+        self.arena_at(start)?.enter(start..start + len);
         Some(start)
     }
 

@@ -50,13 +50,12 @@ impl Endpoint {
         }
     }
 
-    /// Whether a program must shun this node. Below level 3 there is no timeline to show that all nodes have gone back. A single node
-    /// with an old disk learns the level from its peers, and then passes.
+    /// Whether a program must shun this node. If all nodes have gone back to a lower level, the program would write at one that
+    /// they have not reached. A single node with an old disk learns the level from its peers, and then passes.
     pub(super) fn has_gone_back(&self, other: &Hello) -> bool {
         matches!(self.hello.from, Peer::Compute(_))
             && !self.hello.is_command
-            && self.hello.level.written >= Level::THIRD
-            && other.level.required < Level::THIRD
+            && other.level.required < self.hello.level.written
             && other.history == self.hello.history
             && other.history.is_founded()
     }

@@ -1,7 +1,6 @@
 //! Busy data shares pages and the heap's metadata with quiet data, and neither may hold up the other.
 
 use holdfast_sim::Setup;
-use holdfast_wire::levels::{Level, Levels};
 use holdfast_wire::space::{Border, Lines, PAGE_BYTES, SPACE_BASE, pointee};
 
 use super::lost_homes::{send_raise, spawn_raise};
@@ -132,9 +131,8 @@ fn a_quiet_queue_that_goes_back_does_not_take_a_busy_ones_entry_along() {
 }
 
 /// A crowd raises [`X`] and [`Z`]. Returns how a first try on [`Z`] alone ends, and how many runs it has cost the crowd.
-fn meet_a_line_of_a_crowd(level: Level, is_call: bool) -> (Result<(), Failure>, u64) {
-    let levels = Levels { oldest: Level::SECOND, newest: level };
-    let (mut world, executor, other) = stage_with(Setup { levels, ..Setup::new(5, 2, 3) });
+fn meet_a_line_of_a_crowd(is_call: bool) -> (Result<(), Failure>, u64) {
+    let (mut world, executor, other) = stage_with(Setup::new(5, 2, 3));
     let bumper = start_executor(&mut world, executor);
     for _ in 0..16 {
         world.spawn(executor, async |program| {
@@ -157,14 +155,13 @@ fn meet_a_line_of_a_crowd(level: Level, is_call: bool) -> (Result<(), Failure>, 
 }
 
 #[test]
-fn a_call_that_wants_a_line_of_a_crowd_is_sent_to_the_executor_from_level_3_on() {
-    assert_eq!(meet_a_line_of_a_crowd(Level::THIRD, true), (Err(Failure::Busy(Z)), 0));
-    assert!(matches!(meet_a_line_of_a_crowd(Level::SECOND, true), (Ok(()), 1..)));
+fn a_call_that_wants_a_line_of_a_crowd_is_sent_to_the_executor() {
+    assert_eq!(meet_a_line_of_a_crowd(true), (Err(Failure::Busy(Z)), 0));
 }
 
 #[test]
 fn a_section_that_wants_one_gets_it() {
-    assert!(matches!(meet_a_line_of_a_crowd(Level::THIRD, false), (Ok(()), 1..)));
+    assert!(matches!(meet_a_line_of_a_crowd(false), (Ok(()), 1..)));
 }
 
 /// Whether a section that writes [`Z`] has to recall it, after a call about [`X`] has raised both.

@@ -226,32 +226,31 @@ pub fn a_repeat_is_refused_after_the_record_is_gone() {
     assert_eq!(count(&mut world), 2);
 }
 
-/// Days pass, and the replicas that had the result in their logs are replaced one by one.
+/// Most of a day passes, and the replicas that had the result in their logs are replaced one by one.
 #[test]
 fn a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it() {
-    for setup in crate::doubts::at_both_levels(2) {
-        let (mut world, executor, caller, _) = warm(stage_with(setup));
-        let job = send(&mut world, caller);
-        let repeat = world.run_until_sent(SECOND, is_send).unwrap();
-        world.intercept(is_answer);
-        world.run_until_sent(SECOND, is_answer).unwrap();
-        world.pause(caller);
-        world.stop_intercepting();
-        world.detach(executor);
-        for node in 0..3 {
-            world.kill(Peer::Node(node), Death::PowerLoss);
-            world.drive(node).disk = MemoryDisk::new(1);
-            world.start(node);
-            await_whole(&mut world);
-        }
-        world.run_for(2 * crate::doubts::QUICK_DAY);
-        world.resume(caller);
-        assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
-        world.run_for(SECOND);
-        let witness = Peer::Node(world.leader(GroupId::Home(0)).unwrap());
-        world.deliver(&Envelope { to: witness, ..repeat });
-        assert_eq!(await_outcome(&mut world), CallOutcome::Forgotten, "the result is still kept");
+    let setup = crate::doubts::with_most_of_a_day(2);
+    let (mut world, executor, caller, _) = warm(stage_with(setup));
+    let job = send(&mut world, caller);
+    let repeat = world.run_until_sent(SECOND, is_send).unwrap();
+    world.intercept(is_answer);
+    world.run_until_sent(SECOND, is_answer).unwrap();
+    world.pause(caller);
+    world.stop_intercepting();
+    world.detach(executor);
+    for node in 0..3 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.drive(node).disk = MemoryDisk::new(1);
+        world.start(node);
+        await_whole(&mut world);
     }
+    world.run_for(2 * crate::doubts::QUICK_DAY);
+    world.resume(caller);
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
+    world.run_for(SECOND);
+    let witness = Peer::Node(world.leader(GroupId::Home(0)).unwrap());
+    world.deliver(&Envelope { to: witness, ..repeat });
+    assert_eq!(await_outcome(&mut world), CallOutcome::Forgotten, "the result is still kept");
 }
 
 /// The snapshot has the call under way. Its original got the result and ended, days ago.

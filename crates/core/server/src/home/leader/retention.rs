@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, Term};
-use holdfast_wire::levels::Level;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::CHORE_INTERVAL;
 
@@ -89,9 +88,7 @@ impl Retention {
         let steps_without_sweep = steps_without_sweep.saturating_sub(1);
         let progress = Progress { served: Duration::ZERO, step: Some(time), steps_without_sweep };
         log.push_together(age, self.note(progress, cx));
-        if cx.shared.config.levels.written(cx.identity.note.level) >= Level::THIRD {
-            log.push(Command::Expire { live, next_epoch });
-        }
+        log.push(Command::Expire { live, next_epoch });
         true
     }
 

@@ -6,7 +6,6 @@
 use holdfast_pages::Residency;
 use holdfast_replication::host::{PAGE_MEMORY_BYTES, Paging};
 use holdfast_wire::ids::GroupId;
-use holdfast_wire::levels::Level;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
 
 use crate::config::LEAST_PAGE_BYTES;
@@ -49,10 +48,8 @@ fn wanted_bytes(it: &Residency) -> u64 {
     ((it.cached_lines + it.cold_pages * LINES_PER_PAGE) * LINE_MEMORY_BYTES).saturating_sub(it.patch_bytes)
 }
 
-/// An earlier release could not read the streams of cold pages.
 pub(in crate::node) fn may_page(cx: &Host) -> bool {
-    let config = &cx.shared.config;
-    config.least_reads_per_s.is_some() && config.levels.written(cx.identity.note.level) >= Level::THIRD
+    cx.shared.config.least_reads_per_s.is_some()
 }
 
 /// Whether its replicas hold more than a node with a slow disk would have taken, which is an eighth past its limit.
