@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
+use holdfast_wire::checksum;
 use holdfast_wire::disk::{DiskOp, FileId};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
@@ -22,15 +23,31 @@ const MOST_READ_BYTES: u64 = 256 << 10;
 pub(crate) struct Location {
     pub file: FileId,
     pub offset: u64,
-    pub sum: u32,
+    pub sum: u64,
+}
+
+/// The checksum of an image. Files have random names, so no data is likelier than any other to share one with zeros.
+pub(crate) fn image_sum(file: FileId, bytes: &[u8]) -> u64 {
+    checksum::seeded_sum(file, bytes)
+}
+
+/// An image that a store has asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Wish {
+    location: Location,
+    page: PageNo,
+    /// How often it has failed. It is then read by itself, since a neighbour may have been at fault.
+    failures: u8,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Arrival {
     pub page: PageNo,
     pub location: Location,
-    /// Not checked yet. None if the file was gone.
+    /// Not checked yet. None if the disk has refused them, or the file was gone.
     pub bytes: Option<Bytes>,
+    /// How many reads have failed before this one.
+    pub failures: u8,
 }
 
 /// Where a store's pages are.
@@ -68,7 +85,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Port {
     home: HomeId,
     node: Arc<Signals>,
-    wishes: Mutex<Vec<(Location, PageNo)>>,
+    wishes: Mutex<Vec<Wish>>,
     arrivals: Mutex<Vec<Arrival>>,
     unreadable: Mutex<Vec<PageNo>>,
     residency: Mutex<Residency>,
@@ -156,7 +173,11 @@ impl Port {
     }
 
     pub(crate) fn read(&self, page: PageNo, location: Location) {
-        lock(&self.wishes).push((location, page));
+        self.read_after(0, page, location);
+    }
+
+    pub(crate) fn read_after(&self, failures: u8, page: PageNo, location: Location) {
+        lock(&self.wishes).push(Wish { location, page, failures });
         self.node.has_wishes.store(true, Relaxed);
     }
 
@@ -182,7 +203,7 @@ impl Port {
 struct Read {
     port: Weak<Port>,
     /// Ascending, and in one file.
-    images: Vec<(Location, PageNo)>,
+    images: Vec<Wish>,
 }
 
 /// A node has one.
@@ -267,16 +288,17 @@ impl Pager {
             wishes.sort_unstable();
             wishes.dedup();
             let mut rest = &wishes[..];
-            while let Some(&(Location { file, offset, .. }, _)) = rest.first() {
-                let joins = |pair: &&[(Location, PageNo)]| {
-                    let (last, next) = (pair[0].0, pair[1].0);
-                    next.file == file
+            while let Some(&Wish { location: Location { file, offset, .. }, .. }) = rest.first() {
+                let joins = |pair: &&[Wish]| {
+                    let (last, next) = (pair[0].location, pair[1].location);
+                    pair.iter().all(|wish| wish.failures == 0)
+                        && next.file == file
                         && next.offset <= last.offset + PAGE_BYTES as u64 + MOST_GAP_BYTES
                         && next.offset < offset + MOST_READ_BYTES
                 };
                 let images;
                 (images, rest) = rest.split_at(1 + rest.windows(2).take_while(joins).count());
-                let bytes = (images[images.len() - 1].0.offset - offset) as usize + PAGE_BYTES;
+                let bytes = (images[images.len() - 1].location.offset - offset) as usize + PAGE_BYTES;
                 self.tickets += 1;
                 self.reads.insert(self.tickets, Read { port: Arc::downgrade(&port), images: images.into() });
                 submit(DiskOp::ReadPages { ticket: self.tickets, file, offset, bytes });
@@ -288,12 +310,13 @@ impl Pager {
     pub fn deliver(&mut self, ticket: u64, bytes: Option<Bytes>) -> Option<(HomeId, Vec<PageNo>)> {
         let Read { port, images } = self.reads.remove(&ticket)?;
         let port = port.upgrade()?;
-        let arrival = |&(location, page): &(Location, PageNo)| {
-            let start = (location.offset - images[0].0.offset) as usize;
+        let arrival = |&Wish { location, page, failures }: &Wish| {
+            let start = (location.offset - images[0].location.offset) as usize;
             let whole = bytes.as_ref().filter(|bytes| start + PAGE_BYTES <= bytes.len());
-            Arrival { page, location, bytes: whole.map(|bytes| bytes.slice(start..start + PAGE_BYTES)) }
+            let bytes = whole.map(|bytes| bytes.slice(start..start + PAGE_BYTES));
+            Arrival { page, location, bytes, failures }
         };
         lock(&port.arrivals).extend(images.iter().map(arrival));
-        Some((port.home, images.into_iter().map(|(_, page)| page).collect()))
+        Some((port.home, images.into_iter().map(|wish| wish.page).collect()))
     }
 }

@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use bytes::Bytes;
 use holdfast_wire::checksum;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -239,7 +238,7 @@ impl Reader {
         (header.payload_sum == checksum::sum(&cell_headers)).then_some(cells)
     }
 
-    /// Unchecked. `None` if the file is too short.
+    /// Unchecked, and with zeros for refused blocks, so only a checksum can make them data. `None` if the file is too short.
     pub fn bytes(&mut self, offset: u64, length: u64) -> Option<&[u8]> {
         let end = offset + length;
         if end > self.file_bytes {
@@ -249,13 +248,6 @@ impl Reader {
             self.slide(offset, end);
         }
         self.window.get((offset - self.window_offset) as usize..(end - self.window_offset) as usize)
-    }
-
-    /// The same, without a copy.
-    pub fn into_bytes(mut self, offset: u64, length: u64) -> Option<Bytes> {
-        self.bytes(offset, length)?;
-        let start = (offset - self.window_offset) as usize;
-        Some(self.window.into_bytes().slice(start..start + length as usize))
     }
 
     /// Moves the window over `offset..end`, reading only what it does not hold yet.

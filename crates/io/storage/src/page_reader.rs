@@ -4,7 +4,7 @@ use bytes::Bytes;
 use holdfast_wire::disk::{DiskEvent, DiskOp};
 use holdfast_wire::space::PAGE_BYTES;
 
-use crate::frame::Reader;
+use crate::buffer::Buffer;
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name};
 
@@ -36,10 +36,14 @@ impl PageReader {
         }
     }
 
-    /// A block that the disk refuses reads as zeros, as it does in a start. So it costs only the pages whose checksums then fail.
+    /// All of the bytes, or none.
     fn read(&self, name: Name, offset: u64, bytes: usize) -> Option<Bytes> {
-        let reader = Reader::open(&self.directory, name, offset + bytes as u64).ok()?;
-        reader.into_bytes(offset, bytes as u64)
+        let block_bytes = self.directory.block_bytes();
+        let start = (offset % block_bytes) as usize;
+        let mut blocks = Buffer::default();
+        blocks.resize((start + bytes).next_multiple_of(block_bytes as usize));
+        let count = self.directory.open(name).ok()?.read(offset - start as u64, &mut blocks).ok()?;
+        (count >= start + bytes).then(|| blocks.into_bytes().slice(start..start + bytes))
     }
 
     /// Among the bytes that have been written. A file system answers for any others without asking the disk.

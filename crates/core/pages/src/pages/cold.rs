@@ -12,12 +12,12 @@ use holdfast_wire::disk::{DiskEvent, DiskOp, FileId};
 use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, PAGE_BYTES, PageNo, Place, page_at};
 use holdfast_wire::time::Time;
 
-use super::content::{Content, checksum};
+use super::content::Content;
 use super::images::{Images, Want};
 use super::patches::Patches;
 use super::record::{Body, NO_UNDO};
 use super::{Pages, Record};
-use crate::pager::{Arrival, Location, Residency};
+use crate::pager::{Arrival, Location, Residency, image_sum};
 
 /// With more patches a page is busy. Warm, it takes little more, and is quicker to write.
 const MOST_PATCH_BYTES: usize = PAGE_BYTES / 4 * 3;
@@ -87,8 +87,8 @@ impl Capture {
 
 impl Arrival {
     fn image(&self) -> Option<[u8; PAGE_BYTES]> {
-        let is_intact =
-            |bytes: &&[u8]| checksum(bytes) == self.location.sum || planted(Bug::PageReadUnchecked);
+        let Location { file, sum, .. } = self.location;
+        let is_intact = |bytes: &&[u8]| image_sum(file, bytes) == sum || planted(Bug::PageReadUnchecked);
         self.bytes.as_deref().filter(is_intact)?.try_into().ok()
     }
 }
@@ -165,7 +165,7 @@ impl Pages {
         let Location { file, offset, .. } = capture.location;
         let op = DiskOp::ReadPages { ticket: 0, file, offset, bytes: PAGE_BYTES };
         let DiskEvent::PagesRead { bytes, .. } = read(op) else { return None };
-        capture.resolve(&Arrival { page, location: capture.location, bytes })
+        capture.resolve(&Arrival { page, location: capture.location, bytes, failures: 0 })
     }
 
     fn capture_quietly(&self, page: PageNo) -> Capture {
@@ -189,19 +189,15 @@ impl Pages {
             return None;
         }
         let Some(mut bytes) = arrival.image() else {
-            let failures = tier.images.change(page, |shelf| {
-                shelf.failures = shelf.failures.saturating_add(1);
-                shelf.failures
-            });
-            match failures < Some(MOST_READ_FAILURES) {
-                true => self.port.read(page, location),
+            let failures = arrival.failures + 1;
+            match failures < MOST_READ_FAILURES {
+                true => self.port.read_after(failures, page, location),
                 false => self.port.report_unreadable(page),
             }
             return None;
         };
         let patches = tier.images.change(page, |shelf| {
             shelf.is_cold = false;
-            shelf.failures = 0;
             shelf.patches.take()
         })?;
         tier.enqueue(page, if want == Want::Reader { self.port.ticks() + SPARED_TICKS } else { 0 });
@@ -288,7 +284,7 @@ impl Pages {
         if (self.tier.is_some() || self.port.is_on())
             && let Body::Warm(content) = &self.stored(page).body
         {
-            let location = Location { file, offset, sum: content.with_checksum(0..PAGE_BYTES).1 };
+            let location = Location { file, offset, sum: image_sum(file, content.read(0..PAGE_BYTES)) };
             let tier = self.tier.get_or_insert_default();
             tier.images.note_loaded(page, location);
             tier.enqueue(page, 0);

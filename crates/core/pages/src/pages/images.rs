@@ -13,20 +13,37 @@ use holdfast_wire::space::{LineMask, PAGES_PER_RUN, PageNo};
 
 use super::patches::Patches;
 use crate::page_map::PageMap;
-use crate::pager::{Location, Residency};
+use crate::pager::{Location, Residency, image_sum};
 
 const _: () = assert!(size_of::<Run>() as u64 <= Residency::RUN_BYTES, "the node counts on that");
 
+const OFFSET_BYTES: usize = 6;
+
 type Run = [Shelf; PAGES_PER_RUN as usize];
 
+/// Packed, so that a shelf fills one cache line.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed)]
 struct Image {
-    offset: u64,
+    offset: [u8; OFFSET_BYTES],
     /// The lines that have changed since.
     dirty: LineMask,
-    sum: u32,
+    sum: u64,
     /// 0: there is no image.
     generation: u32,
+}
+
+impl Image {
+    fn new(checkpoint: Checkpoint, offset: u64, sum: u64) -> Image {
+        let [offset @ .., 0, 0] = offset.to_le_bytes() else { panic!("no checkpoint takes 256 TiB") };
+        Image { offset, dirty: 0, sum, generation: checkpoint.generation }
+    }
+
+    fn offset(&self) -> u64 {
+        let mut bytes = [0; 8];
+        bytes[..OFFSET_BYTES].copy_from_slice(&self.offset);
+        u64::from_le_bytes(bytes)
+    }
 }
 
 /// What is known of one page.
@@ -38,8 +55,6 @@ pub struct Shelf {
     pub is_cold: bool,
     /// It is cold, and is to be warm once its image has been read.
     pub want: Cell<Want>,
-    /// How often that read has failed.
-    pub failures: u8,
     /// It is in the queue for eviction.
     pub is_queued: bool,
     /// It has been written since it joined that queue.
@@ -150,8 +165,9 @@ impl Images {
 
     /// Of the page's image in the base, with the lines that have changed since.
     pub fn locate(&self, page: PageNo) -> Option<(Location, LineMask)> {
-        let &Image { offset, sum, dirty, .. } = self.shelf(page)?.image(self.checkpoints.base)?;
-        Some((Location { file: self.checkpoints.base?.file, offset, sum }, dirty))
+        let image = self.shelf(page)?.image(self.checkpoints.base)?;
+        let location = Location { file: self.checkpoints.base?.file, offset: image.offset(), sum: image.sum };
+        Some((location, image.dirty))
     }
 
     /// Does nothing if no page of its run has an image.
@@ -184,9 +200,9 @@ impl Images {
     }
 
     /// The fold has the page as it is now.
-    pub fn note_folded(&mut self, page: PageNo, offset: u64, sum: u32) {
+    pub fn note_folded(&mut self, page: PageNo, offset: u64, bytes: &[u8]) {
         let Checkpoints { base, fold: Some(fold) } = self.checkpoints else { return };
-        self.note_image(page, Image { offset, dirty: 0, sum, generation: fold.generation }, base);
+        self.note_image(page, Image::new(fold, offset, image_sum(fold.file, bytes)), base);
     }
 
     /// The base, which is being loaded, has the warm page as it is now.
@@ -194,7 +210,7 @@ impl Images {
         let base = self.checkpoints.base.unwrap_or_else(|| self.checkpoint_in(file));
         assert_eq!(base.file, file, "a store is loaded from one checkpoint");
         self.checkpoints.base = Some(base);
-        self.note_image(page, Image { offset, dirty: 0, sum, generation: base.generation }, None);
+        self.note_image(page, Image::new(base, offset, sum), None);
     }
 
     fn note_image(&mut self, page: PageNo, image: Image, kept: Option<Checkpoint>) {

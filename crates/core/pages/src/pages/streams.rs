@@ -20,7 +20,6 @@ use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, Place, page_at, places_of
 use holdfast_wire::time::Time;
 
 use super::Pages;
-use super::content::checksum;
 use super::images::{Shelf, Want};
 use super::table::Table;
 use crate::pager::Arrival;
@@ -265,20 +264,16 @@ impl Pages {
             }
             let blank = self.zeroing.find(place).filter(|_| page.is_held()).map(|(_, blank)| blank);
             let time = page.written_at.max(blank.unwrap_or(page).written_at);
-            let (bytes, sum) =
-                match (&resolved, (!is_cold).then(|| blank.unwrap_or(page).content()).flatten()) {
-                    (Some(bytes), _) => (&bytes[..], None),
-                    (None, Some(content)) => {
-                        (content.read(0..PAGE_BYTES), Some(content.with_checksum(0..PAGE_BYTES).1))
-                    }
-                    (None, None) => (&[][..], None),
-                };
+            let bytes = match &resolved {
+                Some(bytes) => &bytes[..],
+                None => blank.unwrap_or(page).content().map_or(&[][..], |it| it.read(0..PAGE_BYTES)),
+            };
             encode(&Piece::Bytes { page: page_at(place), start: 0, time, bytes }, &mut chunk);
             if let Some(tier) = self.tier.as_mut().filter(|_| !bytes.is_empty()) {
                 taken.extend((!is_cold).then_some(page_at(place)));
                 if let Some(offset) = offset {
                     let offset = offset + framed_bytes(&chunk) - PAGE_BYTES as u64;
-                    tier.images.note_folded(page_at(place), offset, sum.unwrap_or_else(|| checksum(bytes)));
+                    tier.images.note_folded(page_at(place), offset, bytes);
                 }
             }
         }

@@ -71,3 +71,43 @@ fn a_page_that_a_reader_has_asked_for_stays_for_a_while_with_no_cache() {
     assert_eq!([(); 7].map(is_warm_after_tick), [true, true, true, true, false, false, false]);
     assert!(store.page(2).is_cold());
 }
+
+/// Numbers of 32 bits, each followed by its CRC-32C with no seed. Any CRC of the same kind takes that for zeros.
+fn table_of_crcs() -> Vec<u8> {
+    let crc = |number| (0..32).fold(number, |it: u32, _| (it >> 1) ^ (0x82F6_3B78 * (it & 1)));
+    (1..=PAGE_BYTES as u32 / 8).flat_map(|number| [number, crc(number)]).flat_map(u32::to_le_bytes).collect()
+}
+
+#[test]
+fn zeros_from_the_disk_never_pass_for_regular_data() {
+    for bytes in [table_of_crcs(), 28433348f64.to_le_bytes().repeat(PAGE_BYTES / 8)] {
+        let (mut store, mut pager) = store_and_pager();
+        store.load(3, 0, &bytes, Time(1));
+        store.note_loaded(3, 1, 3 * PAGE_BYTES as u64);
+        store.evict(3);
+        store.open_stream(2, Selection::Checkpoint);
+        for _ in 0..20 {
+            assert_eq!(first_byte(&store, 3), Err(Pending(3)));
+            assert!(!store.stream(2, PAGE_BYTES).unwrap().1, "a fold has saved the zeros");
+            answer_reads(&mut store, &mut pager, 7);
+            assert_eq!(first_byte(&store, 3), Err(Pending(3)));
+            answer_reads(&mut store, &mut pager, 0);
+        }
+    }
+}
+
+#[test]
+fn a_refused_block_costs_none_of_the_pages_that_were_read_with_it() {
+    let (mut store, mut pager) = store_and_pager();
+    assert_eq!(store.fetch(0..2), Err(Pending(1)));
+    for _ in 0..10 {
+        let mut reads = Vec::new();
+        pager.submit_reads(|op| reads.push(op));
+        for op in reads {
+            let DiskOp::ReadPages { ticket, offset, bytes, .. } = op else { panic!("{op:?} is no read") };
+            pager.deliver(ticket, (offset > 0).then(|| vec![7; bytes].into()));
+        }
+        store.take_arrivals();
+    }
+    assert_eq!([0, 1].map(|page| first_byte(&store, page)), [Err(Pending(0)), Ok(7)]);
+}

@@ -1,6 +1,7 @@
 //! Damage is reported, never replayed, and a new base heals it.
 
 use holdfast_storage::{Condition, Config, Disk, MemoryDisk, inspect};
+use holdfast_wire::disk::{DiskEvent, DiskOp};
 use proptest::prelude::*;
 
 use crate::harness::{Contents, Driver, GROUPS, names};
@@ -114,4 +115,22 @@ proptest! {
         (0..flips).for_each(|_| drop(disk.flip_random_byte()));
         restart_and_heal(&disk, &expected);
     }
+}
+
+#[test]
+fn a_read_of_pages_gives_no_bytes_that_the_disk_did_not_give() {
+    let (disk, _) = stopped(1);
+    let mut driver = Driver::open(disk.clone(), Config::tiny(), 1).unwrap();
+    let name = names(&disk, "checkpoint-").into_iter().max_by_key(|name| disk.peek(name).len()).unwrap();
+    let file = u64::from_str_radix(&name["checkpoint-".len()..], 16).unwrap();
+    let mut read = |offset, bytes| {
+        let op = DiskOp::ReadPages { ticket: 0, file, offset, bytes };
+        let Ok(Some(DiskEvent::PagesRead { bytes, .. })) = driver.storage.submit(op) else { panic!() };
+        bytes
+    };
+    let whole = disk.peek(&name);
+    assert_eq!(read(30, 1000).unwrap(), whole[30..1030]);
+    assert_eq!(read(whole.len() as u64 - 10, 11), None);
+    disk.refuse_block(&name, 1029);
+    assert_eq!(read(30, 1000), None);
 }
