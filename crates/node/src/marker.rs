@@ -70,7 +70,9 @@ impl Markers {
         let fallback = Fallback { dir: dir.into(), name: name.into(), state_folder };
         let reader = fallback.clone();
         let found = in_background(move || reader.lasting_path().map(|path| read_unless_empty(&path)));
-        let found = found.recv_timeout(PATIENCE).unwrap_or(Some(None));
+        let found = found.recv_timeout(PATIENCE).unwrap_or(Some(Err(io::ErrorKind::TimedOut.into())));
+        let was_refused = matches!(found, Some(Err(_)));
+        let found = found.map(Result::unwrap_or_default);
         let mut shared = Noted::default();
         for known in markers.iter().map(|it| &it.kept).chain(found.iter().flatten()) {
             if note.history.kinship(&known.note.history) != Kinship::Unrelated {
@@ -78,8 +80,9 @@ impl Markers {
             }
         }
         let writer = fallback.clone();
-        let fallback_scribe =
-            found.map(|it| Scribe::new("the state folder's marker", it, move |it| writer.write(it)));
+        let fallback_scribe = found.map(|it| {
+            Scribe::new("the state folder's marker", it, move |it| writer.write(it)).sparing(was_refused)
+        });
         Markers { kept: markers, fallback, fallback_scribe, shared }
     }
 
@@ -139,6 +142,11 @@ impl Markers {
             progress.is_any_pending |= !is_written && !scribe.has_failed();
         }
         progress
+    }
+
+    /// See [`Scribe::sparing`].
+    pub fn stop_sparing(&mut self) {
+        self.scribes().for_each(|(scribe, _)| scribe.stop_sparing());
     }
 
     pub fn finish(&mut self, deadline: Instant) {
@@ -207,8 +215,8 @@ impl Fallback {
 }
 
 /// Releases before 0.3 leave an empty file.
-fn read_unless_empty(path: &Path) -> Option<Noted> {
-    fs::metadata(path).ok().filter(|it| it.len() > 0).and_then(|_| read(path))
+fn read_unless_empty(path: &Path) -> io::Result<Option<Noted>> {
+    if fs::metadata(path).is_ok_and(|it| it.len() == 0) { Ok(None) } else { read(path) }
 }
 
 /// The directory need not exist yet.
@@ -227,12 +235,15 @@ struct Marker {
 
 impl Marker {
     fn recall(path: PathBuf, note: &mut Note) -> Marker {
-        let kept = read(&path).unwrap_or_default();
+        let found = read(&path);
+        let was_refused = found.is_err();
+        let kept = found.unwrap_or_default().unwrap_or_default();
         if note.learn_from(&kept.note) {
             tracing::warn!(marker = %path.display(), "the directory is empty, or older than the marker");
         }
         let target = path.clone();
-        let scribe = Scribe::new(path.display(), Some(kept.clone()), move |it| write(&target, it));
+        let scribe = Scribe::new(path.display(), Some(kept.clone()), move |it| write(&target, it))
+            .sparing(was_refused);
         Marker { path, kept, scribe }
     }
 
@@ -265,7 +276,7 @@ mod tests {
     use holdfast_wire::ids::Position;
 
     use super::*;
-    use crate::scribe::tests::eventually;
+    use crate::scribe::tests::{eventually, while_unreadable};
     use crate::tenure::Tenant;
 
     fn markers(path: &Path) -> Markers {
@@ -354,6 +365,19 @@ mod tests {
         new.trust.follow(false, 9, 9);
         settle(&mut markers(&path), &new);
         assert!(recalled(&path, old).trust.is_withdrawn_since(3));
+    }
+
+    #[test]
+    fn one_that_cannot_be_read_is_kept_until_the_node_has_learnt_it_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("marker");
+        settle(&mut markers(&path), &note(7, 5));
+        let mut marker = while_unreadable(folder.path(), &["marker"], || markers(&path));
+        settle(&mut marker, &note(7, 3));
+        assert_eq!(recalled(&path, Note::default()), note(7, 5));
+        marker.stop_sparing();
+        settle(&mut marker, &note(7, 6));
+        assert_eq!(recalled(&path, Note::default()), note(7, 6));
     }
 
     #[test]

@@ -52,15 +52,19 @@ pub struct NoteFile {
 impl NoteFile {
     /// A note of which both files are damaged is like one that is lost: the node learns it again from the others.
     pub fn recall(dir: Arc<DirHandle>) -> (NoteFile, Note) {
-        let [first, copy] = NAMES.map(|name| read_from(dir.open_file(name, OFlags::RDONLY), Path::new(name)));
+        let [first, copy] =
+            NAMES.map(|name| read_from(dir.open_file(name, OFlags::RDONLY), Path::new(name), parse));
+        let was_refused = first.is_err() || copy.is_err();
+        let [first, copy] = [first, copy].map(Result::unwrap_or_default);
+        let may_be_whole = was_refused && first.is_none() && copy.is_none();
         // The last process may have got no further than a rename.
-        let is_written = first == copy && dir.flush_names().is_ok();
+        let is_written = !was_refused && first == copy && dir.flush_names().is_ok();
         let mut wanted = first.or(copy).unwrap_or_default();
         // The last start is not kept up here, and may be of a future that was given up.
         wanted.note.last_start = 0;
         let write =
             move |it: &Noted| NAMES.iter().try_for_each(|name| write_in(&dir, Path::new(name), &it.stored()));
-        let scribe = Scribe::new(NAMES[0], is_written.then(|| wanted.clone()), write);
+        let scribe = Scribe::new(NAMES[0], is_written.then(|| wanted.clone()), write).sparing(may_be_whole);
         let note = wanted.note.clone();
         (NoteFile { wanted, scribe }, note)
     }
@@ -91,6 +95,15 @@ impl NoteFile {
         self.wanted.tenures = self.wanted.tenures.zip(tenures, Option::max);
     }
 
+    /// See [`Scribe::sparing`].
+    pub fn is_spared(&self) -> bool {
+        self.scribe.is_spared()
+    }
+
+    pub fn stop_sparing(&mut self) {
+        self.scribe.stop_sparing();
+    }
+
     /// Returns whether the disk holds the note.
     #[must_use]
     pub fn follow(&mut self, note: &Note) -> bool {
@@ -114,19 +127,28 @@ impl NoteFile {
     }
 }
 
-pub fn read(path: &Path) -> Option<Noted> {
-    read_from(File::open(path), path)
+/// None if the file is missing or damaged. After an error it may be whole.
+pub fn read(path: &Path) -> io::Result<Option<Noted>> {
+    read_from(File::open(path), path, parse)
 }
 
-fn read_from(file: io::Result<File>, path: &Path) -> Option<Noted> {
+pub fn read_from<T>(
+    file: io::Result<File>,
+    path: &Path,
+    parse: fn(&[u8]) -> Option<T>,
+) -> io::Result<Option<T>> {
     let mut bytes = Vec::new();
     match file.and_then(|mut file| file.read_to_end(&mut bytes)).map(|_| parse(&bytes)) {
-        Ok(Some(note)) => Some(note),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        _ => {
-            tracing::warn!(path = %path.display(), "damaged or unreadable, and will be written again");
-            None
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => {
+            tracing::warn!(path = %path.display(), %error, "unreadable, and will be written again once the node has learnt what it held");
+            Err(error)
         }
+        Ok(None) => {
+            tracing::warn!(path = %path.display(), "damaged, and will be written again");
+            Ok(None)
+        }
+        whole => whole,
     }
 }
 
@@ -168,7 +190,7 @@ mod tests {
     use std::fs;
 
     use super::*;
-    use crate::scribe::tests::eventually;
+    use crate::scribe::tests::{eventually, while_unreadable};
 
     fn recall(dir: &Path) -> (NoteFile, Note) {
         NoteFile::recall(DirHandle::open(dir).unwrap().into())
@@ -219,6 +241,21 @@ mod tests {
             assert_eq!(recalled, note(&[3]));
             eventually(|| file.follow(&recalled));
         }
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_read_is_kept_until_the_node_has_learnt_it_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut file, _) = recall(dir.path());
+        eventually(|| file.follow(&note(&[3])));
+        let (mut file, none) = while_unreadable(dir.path(), &NAMES, || recall(dir.path()));
+        assert_eq!(none, Note::default());
+        assert!(!file.follow(&none));
+        file.finish(Instant::now() + std::time::Duration::from_secs(120));
+        assert_eq!(recall(dir.path()).1, note(&[3]));
+        file.stop_sparing();
+        eventually(|| file.follow(&note(&[4])));
+        assert_eq!(recall(dir.path()).1, note(&[4]));
     }
 
     #[test]

@@ -64,9 +64,9 @@ impl Records {
         records
     }
 
-    /// Whether the directory held the node's note when it was last followed.
-    pub fn is_noted(&self) -> bool {
-        self.is_noted
+    /// Whether a write of the note was due when it was last followed.
+    pub fn owes_note(&self) -> bool {
+        !self.is_noted && !self.note.is_spared()
     }
 
     /// For the markers. The directory has a [file of its own](crate::revoked) for them.
@@ -77,6 +77,12 @@ impl Records {
     }
 
     pub fn follow(&mut self, node: &mut Node, now: Now) {
+        if node.registered_at().is_some() {
+            self.note.stop_sparing();
+            if let Some(markers) = &mut self.markers {
+                markers.stop_sparing();
+            }
+        }
         self.follow_markers(node, now);
         self.is_noted = self.note.follow(node.note());
         if self.is_noted {

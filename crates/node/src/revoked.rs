@@ -2,7 +2,6 @@
 //!
 //! A node that has lost it learns them again from its markers, and which nodes are removed from the first peer that it links to.
 
-use std::io::{ErrorKind, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,7 +12,7 @@ use holdfast_wire::keys::{Cutoffs, Revocations, Withdrawals};
 use holdfast_wire::message;
 use rustix::fs::OFlags;
 
-use crate::note::{checked_body, write_in};
+use crate::note::{checked_body, read_from, write_in};
 use crate::scribe::Scribe;
 
 const NAME: &str = "revoked";
@@ -24,17 +23,18 @@ pub struct RevokedFile(Scribe<Withdrawals>);
 impl RevokedFile {
     /// Tells the endpoint what the file holds. Call it before the first poll.
     pub fn recall(dir: Arc<DirHandle>, endpoint: &mut Endpoint) -> RevokedFile {
-        let mut bytes: Vec<u8> = Vec::new();
-        let read = dir.open_file(NAME, OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut bytes));
-        match read.map(|_| parse(&bytes)) {
-            Ok(Some(Withdrawals { revocations, cutoffs })) => {
-                endpoint.revoke(&revocations);
-                endpoint.cut_off(&cutoffs);
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            _ => tracing::warn!(path = NAME, "damaged or unreadable, and will be learnt from the peers"),
+        let found = read_from(dir.open_file(NAME, OFlags::RDONLY), Path::new(NAME), parse);
+        if let Ok(Some(Withdrawals { revocations, cutoffs })) = &found {
+            endpoint.revoke(revocations);
+            endpoint.cut_off(cutoffs);
         }
-        RevokedFile(Scribe::new(NAME, None, move |it| write_in(&dir, Path::new(NAME), &(FORMAT, it))))
+        let write = move |it: &Withdrawals| write_in(&dir, Path::new(NAME), &(FORMAT, it));
+        RevokedFile(Scribe::new(NAME, None, write).sparing(found.is_err()))
+    }
+
+    /// See [`Scribe::sparing`].
+    pub fn stop_sparing(&mut self) {
+        self.0.stop_sparing();
     }
 
     /// The endpoint refuses a key at once, and says that it has saved that only when the disk holds it.

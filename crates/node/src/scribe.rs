@@ -26,6 +26,7 @@ pub struct Scribe<T> {
     writing: Option<mpsc::Receiver<io::Result<T>>>,
     /// Set while the last attempt has failed.
     retry_at: Option<Instant>,
+    is_spared: bool,
 }
 
 impl<T: Clone + PartialEq + Send + 'static> Scribe<T> {
@@ -34,11 +35,27 @@ impl<T: Clone + PartialEq + Send + 'static> Scribe<T> {
         written: Option<T>,
         write: impl Fn(&T) -> io::Result<()> + Send + Sync + 'static,
     ) -> Scribe<T> {
-        Scribe { name: name.to_string(), write: Arc::new(write), written, writing: None, retry_at: None }
+        let (name, write) = (name.to_string(), Arc::new(write));
+        Scribe { name, write, written, writing: None, retry_at: None, is_spared: false }
+    }
+
+    /// A file that the disk has refused to read may be whole, and know more than the node. It counts as one that cannot be written
+    /// until [`Scribe::stop_sparing`], so that the next start finds it.
+    pub fn sparing(self, was_refused: bool) -> Scribe<T> {
+        Scribe { is_spared: was_refused, ..self }
+    }
+
+    /// The node has learnt from the root what the file could have told it.
+    pub fn stop_sparing(&mut self) {
+        self.is_spared = false;
+    }
+
+    pub fn is_spared(&self) -> bool {
+        self.is_spared
     }
 
     pub fn has_failed(&self) -> bool {
-        self.retry_at.is_some()
+        self.retry_at.is_some() || self.is_spared
     }
 
     /// Returns whether the file holds `wanted`, and otherwise sees to that. It never waits.
@@ -47,7 +64,8 @@ impl<T: Clone + PartialEq + Send + 'static> Scribe<T> {
         if self.written.as_ref() == Some(wanted) {
             return true;
         }
-        if self.writing.is_none() && self.retry_at.is_none_or(|due| Instant::now() >= due) {
+        if !self.is_spared && self.writing.is_none() && self.retry_at.is_none_or(|due| Instant::now() >= due)
+        {
             let (write, value) = (self.write.clone(), wanted.clone());
             self.written = None;
             self.writing = Some(in_background(move || write(&value).map(|()| value)));
@@ -98,6 +116,21 @@ pub mod tests {
             assert!(Instant::now() < deadline);
             std::thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    /// Folders stand in for those files meanwhile. They open, and then refuse every read.
+    pub fn while_unreadable<T>(dir: &std::path::Path, names: &[&str], work: impl FnOnce() -> T) -> T {
+        let aside = |name| dir.join(format!("{name}.aside"));
+        for name in names {
+            std::fs::rename(dir.join(name), aside(name)).unwrap();
+            std::fs::create_dir(dir.join(name)).unwrap();
+        }
+        let result = work();
+        for name in names {
+            std::fs::remove_dir(dir.join(name)).unwrap();
+            std::fs::rename(aside(name), dir.join(name)).unwrap();
+        }
+        result
     }
 
     #[test]
