@@ -1,8 +1,8 @@
 ---
-status: limit
-kind: earlier-data
-summary: The handle of a destroyed collection from before level 3 reads and overwrites the block that took all its memory, if that was allocated before `holdfast upgrade --finish`, or by a try or a load that had not yet heard of it. It lasts until that block is freed, also across a restore. Collections that are created at level 3 never have this.
-workaround: Drop each copy of a handle when you destroy its collection. Finish the upgrade soon.
+status: open
+kind: wrong
+summary: The handle of a collection that release 0.3 or earlier made and destroyed reads and overwrites the block that took all its memory, if that was allocated before the cluster reached level 3. It lasts until that block is freed, also across a restore. Later collections never have this.
+workaround: Drop each copy of a handle when you destroy its collection.
 tests: [`a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it`](../../testing/stored/tests/samples.rs)
 ---
 # old-handle-reused-early: a stale handle of level 2 passes in a block of level 2
@@ -10,7 +10,6 @@ tests: [`a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused
 **Found by.** A model reading [serials](../decisions/serials.md), and then on a cluster of release 0.3.0.
 
 **Cause.** An old handle has no serial. It passes if one block that was allocated below level 3 holds its first allocation, or if a first block there has the serial that all old collections share.
-A program hears of level 3 a moment after `--finish`, and a try keeps the level at which it first allocated or used a collection. Until then it allocates as at level 2, and takes any bucket or front that is not blank on trust.
 
 **Why no migration ends it.** Destroy an array at level 2 and create one of the same size: the two handles have the same 32 bytes. A migration that rewrote stored handles would give both the same serial.
 Only the program knows which of its copies is stale. Refusing all old handles would end it, but then stored data would not open.

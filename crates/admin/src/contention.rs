@@ -13,7 +13,7 @@ use crate::{Survey, Surveyor};
 const ASKS: usize = 5;
 
 impl Surveyor {
-    /// What programs have reported in the last `period`. None if the root has no leader in reach. Only from level 3.
+    /// What programs have reported in the last `period`. None if the root has no leader in reach.
     pub fn contention(&mut self, survey: &Survey, period: Duration) -> Option<Recent> {
         let mut answer = None;
         for _ in 0..ASKS {

@@ -128,7 +128,7 @@ impl Ledger {
 
 /// All that is left of the ledgers that are spent: each one's bound, below which everything is forgotten.
 ///
-/// None may be dropped before its epoch expires, which it never does at level 2. A program that is cut off may still ask about a try that never got here, and only the bound tells
+/// None may be dropped before its epoch expires. A program that is cut off may still ask about a try that never got here, and only the bound tells
 /// that one from its forgotten commits. So they are packed, in two or three bytes each.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bounds(BTreeMap<u64, Kept<Vec<u8>>>);
@@ -238,7 +238,7 @@ pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
     /// Those of ended epochs whose day is not over, each with its steps. They are seldom asked about, and a tenth as large encoded.
     resting: BTreeMap<Epoch, (u32, Packed)>,
-    /// Those whose day is over, but which have tries in doubt. At level 2 a crash leaves one for good, so they are kept encoded.
+    /// Those whose day is over, but which have tries in doubt. A crash leaves one until its epoch expires, so they are kept encoded.
     dormant: BTreeMap<Epoch, Packed>,
     spent: Bounds,
     /// Apart from the ledgers, since there may be too many to unpack for each question.
