@@ -1,5 +1,7 @@
 //! The data in each sample. Earlier releases build this file too, so it uses only what they all have.
 
+pub mod handles;
+
 use std::collections::BTreeMap;
 
 use holdfast::collections::{Array, Map, Queue, ShardedQueue};

@@ -1,18 +1,19 @@
 //! Writes a sample's data: `fill` once, and then `transfer` until it is killed, printing each confirmed transfer.
-//! `check` reads it all, and prints how many transfers each teller has made.
+//! `check` reads it all, and prints how many transfers each teller has made. `leave-handles` fills a space with [`handles`].
 
 use holdfast::{Addr, Result, Space};
-use holdfast_stored::{TELLERS, check, fill, transfer};
+use holdfast_stored::{TELLERS, check, fill, handles, transfer};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
         [step, file] if step == "fill" => Ok(fill(&Space::attach(file)?)?),
+        [step, file] if step == "leave-handles" => Ok(handles::leave(&Space::attach(file)?)?),
         [step, file] if step == "transfer" => Ok(transfer_for_ever(&Space::attach(file)?)?),
         [step, file] if step == "check" => {
             check(&Space::attach(file)?)?.iter().for_each(|made| println!("{made}"));
             Ok(())
         }
-        _ => Err("usage: write-sample fill|transfer|check CLUSTER_FILE".into()),
+        _ => Err("usage: write-sample fill|transfer|check|leave-handles CLUSTER_FILE".into()),
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast::collections::Map;
 use holdfast::{Addr, Ptr, Result, Section, Space};
+use holdfast_stored::handles::{Handles, PAGE};
 use holdfast_stored::{Bank, Depot, TELLERS, check, transfer, use_up};
 use holdfast_testbed::{Cluster, binary};
 use rustix::fs::{FlockOperation, flock};
@@ -207,6 +208,62 @@ fn stale_handles_are_refused_while_memory_is_reused_and_nodes_are_killed() {
     let (space, mut model) = (attach(&cluster), Model::new(1));
     model.run(&mut cluster, &space, 600);
     assert!(model.reused.len() >= 20, "only {} handles led to something live", model.reused.len());
+}
+
+/// A cluster with collections that have no serials.
+fn with_old_handles() -> (Cluster, Space, Handles) {
+    let cluster = restored(&sample("3d4daf35-handles", "space.backup"));
+    let space = attach(&cluster);
+    let load = |section: &mut Section| {
+        let handles = section.root::<Handles>("handles")?.unwrap();
+        section.load(handles)
+    };
+    let handles = space.run_read_only(load).unwrap();
+    (cluster, space, handles)
+}
+
+#[test]
+fn stale_handles_without_serials_are_refused_also_after_a_restore() {
+    let (mut cluster, space, handles) = with_old_handles();
+    let mut model = Model::new(2);
+    model.adopt(&handles.live);
+    model.check(&space);
+    model.run(&mut cluster, &space, 200);
+    assert!(model.reused.len() >= 10, "only {} handles led to something live", model.reused.len());
+
+    let later = cluster.folder().join("later.backup");
+    run(Command::new(binary())
+        .args(["backup", "--cluster"])
+        .arg(cluster.cluster_file())
+        .arg("--out")
+        .arg(&later));
+    let mut next = restored(&later);
+    drop((space, cluster));
+    let space = attach(&next);
+    model.check(&space);
+    model.run(&mut next, &space, 100);
+}
+
+#[test]
+fn an_old_block_at_its_start_lets_no_stale_handle_into_newer_ones() -> Result<()> {
+    let (_cluster, space, handles) = with_old_handles();
+    for thing in Thing::all_of(handles.under_a_page) {
+        space.run(|section| section.alloc_at(thing.addr() + PAGE as u64, PAGE))?;
+        // This is an element, or a shard, on the second page.
+        thing.assert_refused(&space, 1023);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it() {
+    let (_cluster, space, handles) = with_old_handles();
+    for stale in [handles.under_its_like, handles.under_a_larger] {
+        let written = space.run(|section| stale.set(section, 0, &9));
+        holdfast_known::known_issue("old-handle-reused-early", "overwrote", || {
+            assert!(written.is_err(), "it overwrote another block")
+        });
+    }
 }
 
 /// The directories of release 0.3.0. Its turn lasts while the file is open.

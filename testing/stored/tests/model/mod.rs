@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use holdfast::collections::{Array, Cursor, Map, ShardedQueue};
 use holdfast::{Addr, Error, Result, Section, Space};
+use holdfast_stored::handles::{self, EXPECTED_ENTRIES, SHARDS, Trio, WORDS};
 use holdfast_testbed::Cluster;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-/// Few sizes, so that one kind often fits where another was. They lie on both sides of each limit in the layout.
-const WORDS: [usize; 6] = [1, 8, 120, 128, 512, 20_000];
-const EXPECTED_ENTRIES: [usize; 3] = [0, 440, 4000];
-const SHARDS: [usize; 4] = [1, 3, 4, 40];
 const MOST_LIVE: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +26,10 @@ pub enum Thing {
 type Contents = BTreeMap<u64, u64>;
 
 impl Thing {
+    pub fn all_of(trio: Trio) -> [Thing; 3] {
+        [Thing::Array(trio.array), Thing::Map(trio.map), Thing::Queue(trio.queue)]
+    }
+
     fn create(section: &mut Section, rng: &mut StdRng) -> Result<(Thing, Contents)> {
         let words = *WORDS.choose(rng).unwrap();
         let thing = match rng.random_range(0..4) {
@@ -175,7 +176,20 @@ impl Model {
         move || StdRng::seed_from_u64(seed)
     }
 
-    pub fn create(&mut self, space: &Space) {
+    /// Takes on what an earlier release has [left](handles::leave).
+    pub fn adopt(&mut self, live: &[Trio]) {
+        for (nth, &trio) in live.iter().enumerate() {
+            for thing in Thing::all_of(trio) {
+                let mut contents = handles::contents(nth);
+                if let Thing::Array(array) = thing {
+                    contents.retain(|&index, _| index < array.len() as u64);
+                }
+                self.live.push((thing, contents));
+            }
+        }
+    }
+
+    fn create(&mut self, space: &Space) {
         let rng = self.seeded();
         let create = |section: &mut Section| Thing::create(section, &mut rng());
         self.live
