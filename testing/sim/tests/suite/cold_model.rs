@@ -11,7 +11,7 @@ use holdfast_wire::chunk::Piece;
 use holdfast_wire::disk::{CHUNK_HEADER_BYTES, DiskEvent, DiskOp, FileId};
 use holdfast_wire::message::{Readers, decode};
 use holdfast_wire::ops::{Op, Ops, OpsBuilder, RunsBuilder};
-use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::Time;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -99,6 +99,13 @@ fn draw_op(is_add: bool, ops: &mut OpsBuilder, rng: &mut SmallRng) {
         _ if is_add => ops.push(Op::Add { page, start: start / 8 * 8, delta: rng.random() }),
         0 => ops.push(Op::Zero { first: page, count: 3 }),
         1 => ops.push(Op::Write { page, start: 0, read: false, bytes: &[bytes[0]; PAGE_BYTES] }),
+        // A byte or two in many lines, which a page keeps as a patch when it is read in.
+        8..14 => {
+            let (mut runs, mask) = (RunsBuilder::default(), rng.random::<u64>() | 1);
+            let run = &bytes[..bytes.len().min(2)];
+            each_line(mask).for_each(|line| runs.push(line * LINE_BYTES + usize::from(start % 62), run));
+            ops.push(Op::Scatter { lines: Lines { page, mask }, read: false, runs: runs.runs() });
+        }
         2..8 => {
             let mut runs = RunsBuilder::default();
             let starts = [usize::from(start), usize::from(start) + 120];

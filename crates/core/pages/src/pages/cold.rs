@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::chunk::Piece;
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId};
 use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, PAGE_BYTES, PageNo, Place, page_at};
 use holdfast_wire::time::Time;
 
 use super::content::Content;
 use super::images::{Images, Want};
+use super::patch::Patch;
 use super::patches::Patches;
 use super::record::{Body, NO_UNDO};
 use super::{Pages, Record};
@@ -50,14 +50,19 @@ impl Tier {
     }
 
     /// The page has been written in memory. With no bytes, it was zeroed.
-    pub fn note_write(&mut self, extent: Extent) {
-        if extent.len == 0 {
-            return self.images.forget(extent.page);
+    pub fn note_write(&mut self, page: PageNo, start: u16, bytes: &[u8]) {
+        if bytes.is_empty() {
+            return self.images.forget(page);
         }
-        self.images.change(extent.page, |shelf| {
-            shelf.soil(extent.lines());
+        self.images.change(page, |shelf| {
+            let patch = Patch::Write { start, bytes };
+            shelf.soil(patch.lines());
+            if let Some(mut patches) = shelf.patches.take().filter(|_| bytes.len() < PAGE_BYTES) {
+                patches.push(patch, Time::ZERO);
+                patches.settle();
+                shelf.patches = patches.is_sparse().then_some(patches);
+            }
             shelf.is_cold = false;
-            shelf.patches = None;
             shelf.want.take();
         });
     }
@@ -213,6 +218,15 @@ impl Pages {
         patches
     }
 
+    /// Call once a page has been taken in and redone.
+    pub fn keep_if_sparse(&mut self, page: PageNo, patches: &Patches) {
+        if patches.is_sparse() && self.port.most_cached_lines() < u64::MAX {
+            let bytes = self.stored(page).read(Extent::whole(page));
+            let flat = Box::new(patches.flatten(bytes.try_into().expect("it is one page")));
+            self.tier.as_mut().expect("it was cold").images.change(page, |shelf| shelf.patches = Some(flat));
+        }
+    }
+
     /// Makes a change that streams and images know of already. See [`Pages::write_after`].
     pub fn redo(&mut self, extent: Extent, bytes: &[u8], time: Time, record: impl FnOnce(&Record) -> u64) {
         self.table.change(extent.page, Time::ZERO, |page| {
@@ -232,9 +246,7 @@ impl Pages {
     }
 
     /// Changes a cold page. If the patch zeroes it, another must follow at once.
-    pub fn patch(&mut self, patch: &Piece<'_>, keeps_past: bool) {
-        let (extent, time) = patch.change().expect("a patch is of a page");
-        let page = extent.page;
+    pub fn patch(&mut self, page: PageNo, patch: Patch<'_>, time: Time, keeps_past: bool) {
         self.latest = self.latest.max(time);
         if self.ration.as_ref().is_some_and(|ration| ration.is_exceeded()) {
             return;
@@ -247,9 +259,9 @@ impl Pages {
         });
         let tier = self.tier.as_mut().expect("the page is cold");
         let patch_bytes = tier.images.change(page, |shelf| {
-            shelf.soil(extent.lines());
+            shelf.soil(patch.lines());
             let patches = shelf.patches.get_or_insert_default();
-            patches.push(patch);
+            patches.push(patch, time);
             if !keeps_past {
                 patches.settle();
             }
@@ -260,8 +272,9 @@ impl Pages {
         if patch_bytes > Some(if has_cache { MOST_PATCH_BYTES } else { MOST_PATCH_BYTES + 2 * PAGE_BYTES }) {
             self.ask_for(page, Want::Walk);
         }
-        for stream in &mut self.streams {
-            stream.note(self.table.place_of(page), patch);
+        let place = self.table.place_of(page);
+        for stream in self.streams.iter_mut().filter(|stream| stream.collects(place)) {
+            patch.each_piece(page, time, |piece| stream.note(place, piece));
         }
     }
 }
@@ -310,15 +323,18 @@ impl Pages {
         // A fold gives no image to a page that counts as zeroed.
         let is_needed = self.zeroing.find(place).is_some() || self.streams.iter().any(|it| it.awaits(place));
         let Some(tier) = self.tier.as_mut().filter(|_| !is_needed) else { return false };
-        let Some((_, dirty)) = tier.images.locate(page).filter(|&(_, dirty)| dirty != LineMask::MAX) else {
+        let Some((_, dirty)) = tier.images.locate(page) else { return false };
+        let has_patches = tier.images.shelf(page).is_some_and(|shelf| shelf.patches.is_some());
+        if dirty == LineMask::MAX && !has_patches {
             return false;
-        };
+        }
         let Some(Body::Warm(content)) = self.table.get(page).map(|record| &record.body) else { return false };
         let line = |line| content.read(line * LINE_BYTES..(line + 1) * LINE_BYTES);
-        let patches = (dirty != 0).then(|| Box::new(Patches::of_lines(dirty, line)));
         tier.images.change(page, |shelf| {
             shelf.is_cold = true;
-            shelf.patches = patches;
+            if dirty != 0 && !has_patches {
+                shelf.patches = Some(Box::new(Patches::of_lines(dirty, line)));
+            }
             shelf.want.take();
         });
         self.table.change(page, Time::ZERO, |record| record.body = Body::Absent { is_cold: true });

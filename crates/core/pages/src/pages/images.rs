@@ -50,7 +50,7 @@ impl Image {
 #[derive(Debug, Default)]
 pub struct Shelf {
     images: [Image; 2],
-    /// Only a cold page has any.
+    /// A warm page has them only while they are [sparse](Patches::is_sparse). It then needs none of its lines in memory.
     pub patches: Option<Box<Patches>>,
     pub is_cold: bool,
     /// It is cold, and is to be warm once its image has been read.
@@ -124,7 +124,9 @@ struct Checkpoints {
 impl Checkpoints {
     fn weigh(self, shelf: &Shelf) -> Sums {
         let clean_lines = |checkpoint| {
-            shelf.image(checkpoint).filter(|_| !shelf.is_cold).map_or(0, |it| it.dirty.count_zeros().into())
+            let pinned_lines = |image: &Image| if shelf.patches.is_some() { 0 } else { image.dirty };
+            let image = shelf.image(checkpoint).filter(|_| !shelf.is_cold);
+            image.map_or(0, |it| pinned_lines(it).count_zeros().into())
         };
         Sums {
             cold_pages: shelf.is_cold.into(),

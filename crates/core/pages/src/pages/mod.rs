@@ -14,6 +14,8 @@
 mod cold;
 mod content;
 mod images;
+mod merged;
+mod patch;
 mod patches;
 mod ration;
 mod record;
@@ -38,6 +40,7 @@ pub use self::cold::Capture;
 use self::cold::Tier;
 pub use self::content::checksum;
 pub use self::images::Want;
+pub use self::patch::Patch;
 pub use self::ration::Ration;
 pub use self::record::{NO_UNDO, Record};
 use self::streams::Stream;
@@ -307,7 +310,7 @@ impl Pages {
             page.write(start.into(), bytes, time, undo);
         });
         if let Some(tier) = &mut self.tier {
-            tier.note_write(Extent { page: number, start, len: bytes.len() as u16 });
+            tier.note_write(number, start, bytes);
         }
         for stream in &mut self.streams {
             stream.note(self.table.place_of(number), &Piece::Bytes { page: number, start, time, bytes });

@@ -1,312 +1,207 @@
 //! How a cold page differs from its [image](super::images).
 //!
 //! Changes are kept as they come, with their times. Those whose past nobody needs are *settled*, and the others become undo records
-//! when the page is read in. Once the settled ones take much room they are merged into one record for each line, so that they never
-//! take much more than the lines themselves would.
+//! when the page is read in. Once the settled ones take more room than their lines would, they are [merged](super::merged).
+//!
+//! So patches never take much more than the writes that made them, nor than their lines. And each is merged once.
 
-use holdfast_wire::checksum::local_sum;
-use holdfast_wire::chunk::Piece;
-use holdfast_wire::message::{decode, encode};
-use holdfast_wire::ops::add_to;
-use holdfast_wire::space::{LINE_BYTES, LineMask, PAGE_BYTES, each_line};
+use holdfast_wire::space::{LineMask, PAGE_BYTES};
+use holdfast_wire::time::Time;
 
-const WORD_BYTES: usize = 8;
-const MOST_UNMERGED_BYTES: usize = PAGE_BYTES / 2;
-const CHANGED: &str =
-    "a patch has changed in memory, so this node stops. Its disk is not affected. Test this machine's memory";
+use super::merged::{MERGED_LINE_BYTES, Merged};
+use super::patch::{Patch, Stencil};
 
-/// A bit for each of these bytes of a line.
-fn byte_mask(start: usize, len: usize) -> u64 {
-    u64::MAX >> (LINE_BYTES - len) << start
-}
-
-#[derive(Clone, Debug)]
-struct Line {
-    bytes: [u8; LINE_BYTES],
-    /// A bit for each byte that replaces the image's.
-    replaced: u64,
-    sum: u32,
-    /// A bit for each word that is to be added to the image's. None of its bytes is replaced.
-    added: u8,
-    number: u8,
-}
-
-impl Line {
-    fn new(number: usize, bytes: [u8; LINE_BYTES], replaced: u64) -> Line {
-        let line = Line { bytes, replaced, sum: 0, added: 0, number: number as u8 };
-        Line { sum: line.checksum(), ..line }
-    }
-
-    fn checksum(&self) -> u32 {
-        let labels = u32::from_le_bytes([self.added, self.number, 0, 0]);
-        local_sum(&self.bytes) ^ local_sum(&self.replaced.to_le_bytes()).rotate_left(1) ^ labels
-    }
-
-    fn check(&self) {
-        assert!(self.sum == self.checksum(), "{CHANGED}");
-    }
-
-    fn added_bytes(&self) -> u64 {
-        each_line(self.added.into()).fold(0, |mask, word| mask | byte_mask(word * WORD_BYTES, WORD_BYTES))
-    }
-
-    fn write(&mut self, start: usize, bytes: &[u8]) {
-        self.check();
-        self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
-        self.replaced |= byte_mask(start, bytes.len());
-        for word in start / WORD_BYTES..(start + bytes.len()).div_ceil(WORD_BYTES) {
-            self.added &= !(1 << word);
-        }
-        self.sum = self.checksum();
-    }
-
-    /// Returns false if only a part of the word is known.
-    fn add(&mut self, start: usize, delta: i64) -> bool {
-        self.check();
-        let word = byte_mask(start, WORD_BYTES);
-        if self.replaced & word == 0 {
-            self.added |= 1 << (start / WORD_BYTES);
-        } else if self.replaced & word != word {
-            return false;
-        }
-        add_to(&mut self.bytes[start..], delta);
-        self.sum = self.checksum();
-        true
-    }
-
-    fn overlay(&self, image: &mut [u8]) {
-        self.check();
-        if self.replaced == u64::MAX {
-            return image.copy_from_slice(&self.bytes);
-        }
-        each_line(self.replaced).for_each(|at| image[at] = self.bytes[at]);
-        for at in each_line(self.added.into()).map(|word| word * WORD_BYTES) {
-            let delta = self.bytes[at..].first_chunk().expect("a word lies within its line");
-            add_to(&mut image[at..], i64::from_le_bytes(*delta));
-        }
-    }
-}
+/// Less is not worth merging.
+const LEAST_MERGED_BYTES: usize = PAGE_BYTES / 2;
+/// Fewer lines are never [sparse](Patches::is_sparse).
+const LEAST_SPARSE_LINES: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct Patches {
-    /// Ascending.
-    merged: Vec<Line>,
-    /// The later changes, in the order in which they were made, each with a checksum behind it.
-    pieces: Vec<u8>,
+    merged: Merged,
+    /// The later changes, in the order in which they were made.
+    packed: Vec<u8>,
     /// How much of those is settled.
     settled_bytes: usize,
+    /// The lines that they touch.
+    packed_lines: LineMask,
 }
 
 impl Patches {
     /// These lines of a page that is being evicted.
     pub fn of_lines<'a>(lines: LineMask, read: impl Fn(usize) -> &'a [u8]) -> Patches {
-        let mut merged = Vec::with_capacity(lines.count_ones() as usize);
-        let whole = |line| Line::new(line, read(line).try_into().expect("it is one line"), u64::MAX);
-        merged.extend(each_line(lines).map(whole));
-        Patches { merged, ..Patches::default() }
+        Patches { merged: Merged::of_lines(lines, read), ..Patches::default() }
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of::<Patches>() + self.merged.capacity() * size_of::<Line>() + self.pieces.capacity()
+        size_of::<Patches>() + self.merged.size_bytes() + self.packed.capacity()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.merged.is_empty() && self.pieces.is_empty()
+        self.merged.is_empty() && self.packed.is_empty()
+    }
+
+    /// Whether they take far less than their lines would. A warm page keeps such patches, so that reading it pins no memory.
+    pub fn is_sparse(&self) -> bool {
+        let lines = self.packed_lines.count_ones() as usize;
+        self.merged.is_empty()
+            && lines >= LEAST_SPARSE_LINES
+            && lines * MERGED_LINE_BYTES > 2 * self.size_bytes()
+    }
+
+    /// Sparse patches as one settled write, which can be repeated. `page` is what they have made of the image.
+    pub fn flatten(&self, page: &[u8; PAGE_BYTES]) -> Patches {
+        let (mut stencil, mut packed) = (Stencil::new(), Vec::new());
+        Patch::all_in(&self.packed).for_each(|(patch, _)| stencil.cover(patch));
+        stencil.pack(page, LineMask::MAX, &mut packed);
+        Patches {
+            merged: Merged::default(),
+            settled_bytes: packed.len(),
+            packed,
+            packed_lines: self.packed_lines,
+        }
     }
 
     /// Whether they can stay as they are once a newer image has them. An add would be made twice, and an undo record from the wrong bytes.
     pub fn can_be_repeated(&self) -> bool {
-        self.settled_bytes == self.pieces.len()
-            && self.merged.iter().all(|line| line.added == 0)
-            && pieces(&self.pieces).all(|patch| matches!(patch, Piece::Bytes { .. }))
+        self.settled_bytes == self.packed.len()
+            && !self.merged.has_adds()
+            && !Patch::all_in(&self.packed).any(|(patch, _)| matches!(patch, Patch::Add { .. }))
     }
 
     /// Adds a change, and keeps its time.
-    pub fn push(&mut self, patch: &Piece<'_>) {
-        const MOST_HEADER_BYTES: usize = 32;
-        let len = if let Piece::Bytes { bytes, .. } = patch { bytes.len() } else { 0 };
-        let start = self.pieces.len();
-        self.pieces.reserve_exact(len + MOST_HEADER_BYTES);
-        encode(patch, &mut self.pieces);
-        let sum = local_sum(&self.pieces[start..]);
-        self.pieces.extend(sum.to_le_bytes());
+    pub fn push(&mut self, patch: Patch<'_>, time: Time) {
+        patch.pack(time, &mut self.packed);
+        self.packed_lines |= patch.lines();
     }
 
     /// Nobody needs the past of any change so far.
     pub fn settle(&mut self) {
-        self.settled_bytes = self.pieces.len();
-        if self.settled_bytes > MOST_UNMERGED_BYTES {
-            self.merge_settled();
+        self.settled_bytes = self.packed.len();
+        let growth_bytes =
+            || (self.packed_lines & !self.merged.lines()).count_ones() as usize * MERGED_LINE_BYTES;
+        if self.settled_bytes > LEAST_MERGED_BYTES && self.settled_bytes > growth_bytes() {
+            self.merge_all();
         }
     }
 
-    fn merge_settled(&mut self) {
-        let all = std::mem::take(&mut self.pieces);
-        let (settled, timed) = all.split_at(self.settled_bytes);
-        for patch in pieces(settled) {
-            if !(self.pieces.is_empty() && self.merge(&patch)) {
-                self.push(&patch);
-            }
-        }
-        self.settled_bytes = self.pieces.len();
-        self.pieces.extend_from_slice(timed);
-    }
-
-    /// Returns false, and changes no byte, if a word would be partly replaced and partly added to. That depends on the image.
-    fn merge(&mut self, patch: &Piece<'_>) -> bool {
-        match *patch {
-            Piece::Bytes { bytes: [], .. } => self.write(0, &[0; PAGE_BYTES]),
-            Piece::Bytes { start, bytes, .. } => {
-                let start = usize::from(start);
-                if [start, start + bytes.len()].into_iter().any(|edge| self.cuts_added_word(edge)) {
-                    return false;
-                }
-                self.write(start, bytes);
-            }
-            Piece::Add { start, delta, .. } => {
-                let start = usize::from(start);
-                return self.line(start / LINE_BYTES).add(start % LINE_BYTES, delta);
-            }
-            Piece::Rest(_) => unreachable!("a patch is of a page"),
-        }
-        true
-    }
-
-    fn cuts_added_word(&self, edge: usize) -> bool {
-        !edge.is_multiple_of(WORD_BYTES)
-            && self
-                .find(edge / LINE_BYTES)
-                .is_ok_and(|at| self.merged[at].added_bytes() & 1 << (edge % LINE_BYTES) != 0)
-    }
-
-    fn find(&self, line: usize) -> Result<usize, usize> {
-        self.merged.binary_search_by_key(&(line as u8), |it| it.number)
-    }
-
-    fn line(&mut self, line: usize) -> &mut Line {
-        let at = self.find(line).unwrap_or_else(|at| {
-            self.merged.reserve_exact(1);
-            self.merged.insert(at, Line::new(line, [0; LINE_BYTES], 0));
-            at
-        });
-        &mut self.merged[at]
-    }
-
-    fn write(&mut self, mut start: usize, mut bytes: &[u8]) {
-        let lines = start / LINE_BYTES..(start + bytes.len()).div_ceil(LINE_BYTES);
-        self.merged.reserve_exact(lines.filter(|&line| self.find(line).is_err()).count());
-        while !bytes.is_empty() {
-            let (part, rest) = bytes.split_at(bytes.len().min(LINE_BYTES - start % LINE_BYTES));
-            self.line(start / LINE_BYTES).write(start % LINE_BYTES, part);
-            start += part.len();
-            bytes = rest;
-        }
+    fn merge_all(&mut self) {
+        let (lines, packed) = (std::mem::take(&mut self.packed_lines), std::mem::take(&mut self.packed));
+        self.merged.merge(lines, Patch::all_in(&packed).map(|(patch, _)| patch));
+        self.settled_bytes = 0;
     }
 
     /// A newer image has what is settled of the other lines.
     pub fn retain(&mut self, lines: LineMask) {
-        let all = std::mem::take(&mut self.pieces);
-        let (settled, timed) = all.split_at(self.settled_bytes);
-        let lines_of = |patch: &Piece<'_>| patch.change().expect("a patch is of a page").0.lines();
-        // If a change that stays reached into another line, it would undo the later ones there.
-        let is_clean_cut =
-            pieces(settled).all(|it| lines_of(&it) & lines == 0 || lines_of(&it) & !lines == 0);
-        if is_clean_cut {
-            pieces(settled).filter(|it| lines_of(it) & lines != 0).for_each(|it| self.push(&it));
-            self.settled_bytes = self.pieces.len();
-            self.pieces.reserve_exact(timed.len());
-            self.pieces.extend_from_slice(timed);
-        } else {
-            self.pieces = all;
-            self.merge_settled();
+        self.merged.retain(lines);
+        if self.packed_lines & !lines == 0 {
+            return;
         }
-        self.merged.retain(|line| lines & 1 << line.number != 0);
-        self.merged.shrink_to_fit();
+        let all = std::mem::take(&mut self.packed);
+        let (settled, timed) = all.split_at(self.settled_bytes);
+        self.packed_lines = 0;
+        for (patch, time) in Patch::all_in(settled).filter(|(patch, _)| patch.lines() & lines != 0) {
+            if patch.lines() & !lines == 0 {
+                self.push(patch, time);
+                continue;
+            }
+            // What reached into another line would undo the later changes there.
+            let (mut page, mut stencil) = ([0; PAGE_BYTES], Stencil::new());
+            patch.overlay(&mut page);
+            stencil.cover(patch);
+            stencil.pack(&page, lines, &mut self.packed);
+            self.packed_lines |= patch.lines() & lines;
+        }
+        self.settled_bytes = self.packed.len();
+        Patch::all_in(timed).for_each(|(patch, time)| self.push(patch, time));
     }
 
     /// Makes the settled changes in the image.
     pub fn overlay_settled(&self, image: &mut [u8; PAGE_BYTES]) {
-        for line in &self.merged {
-            line.overlay(&mut image[usize::from(line.number) * LINE_BYTES..][..LINE_BYTES]);
-        }
-        pieces(&self.pieces[..self.settled_bytes]).for_each(|patch| overlay(&patch, image));
+        self.merged.overlay(image);
+        Patch::all_in(&self.packed[..self.settled_bytes]).for_each(|(patch, _)| patch.overlay(image));
     }
 
-    /// The changes that follow the settled ones. With no bytes, the page was zeroed.
-    pub fn timed(&self) -> impl Iterator<Item = Piece<'_>> {
-        pieces(&self.pieces[self.settled_bytes..])
+    /// The changes that follow the settled ones.
+    pub fn timed(&self) -> impl Iterator<Item = (Patch<'_>, Time)> {
+        Patch::all_in(&self.packed[self.settled_bytes..])
     }
 
     /// Makes all the changes in the image.
     pub fn overlay(&self, image: &mut [u8; PAGE_BYTES]) {
         self.overlay_settled(image);
-        self.timed().for_each(|patch| overlay(&patch, image));
+        self.timed().for_each(|(patch, _)| patch.overlay(image));
     }
-}
-
-fn overlay(patch: &Piece<'_>, image: &mut [u8; PAGE_BYTES]) {
-    match *patch {
-        Piece::Bytes { bytes: [], .. } => image.fill(0),
-        Piece::Bytes { start, bytes, .. } => image[start.into()..][..bytes.len()].copy_from_slice(bytes),
-        Piece::Add { start, delta, .. } => add_to(&mut image[start.into()..], delta),
-        Piece::Rest(_) => unreachable!("a patch is of a page"),
-    }
-}
-
-fn pieces(mut timed: &[u8]) -> impl Iterator<Item = Piece<'_>> {
-    std::iter::from_fn(move || {
-        if timed.is_empty() {
-            return None;
-        }
-        let (patch, rest) = decode(timed).expect(CHANGED);
-        let sum = local_sum(&timed[..timed.len() - rest.len()]);
-        timed = rest.strip_prefix(&sum.to_le_bytes()).expect(CHANGED);
-        Some(patch)
-    })
 }
 
 #[cfg(test)]
 mod tests {
-    use holdfast_wire::time::Time;
+    use holdfast_wire::ops::RunsBuilder;
+    use holdfast_wire::space::LINE_BYTES;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
 
     use super::*;
 
-    fn write(start: u16, bytes: &[u8]) -> Piece<'_> {
-        Piece::Bytes { page: 0, start, time: Time(1), bytes }
+    fn settle(patches: &mut Patches, patch: Patch<'_>) {
+        patches.push(patch, Time(1));
+        patches.settle();
     }
 
     #[test]
     fn settled_changes_take_no_more_however_often_their_lines_are_written() {
         let mut patches = Patches::default();
         for start in (0..1000).map(|nth| nth % 64) {
-            patches.push(&write(start, &[7]));
-            patches.push(&Piece::Add { page: 0, start: 64, time: Time(1), delta: 1 });
-            patches.settle();
-            assert!(patches.size_bytes() < MOST_UNMERGED_BYTES + 4 * size_of::<Line>());
+            patches.push(Patch::Write { start, bytes: &[7] }, Time(1));
+            settle(&mut patches, Patch::Add { start: 64, delta: 1 });
+            assert!(patches.size_bytes() < LEAST_MERGED_BYTES * 9 / 8 + 4 * MERGED_LINE_BYTES);
         }
-        patches.merge_settled();
-        assert_eq!(patches.size_bytes(), size_of::<Patches>() + 2 * size_of::<Line>());
+        patches.merge_all();
+        assert_eq!(patches.size_bytes(), size_of::<Patches>() + 2 * MERGED_LINE_BYTES);
         let mut image = [0; PAGE_BYTES];
         patches.overlay(&mut image);
         assert_eq!((&image[..64], &image[64..72]), (&[7; 64][..], &1000u64.to_le_bytes()[..]));
     }
 
+    /// Most bytes are all ones, so that carries run far.
     #[test]
-    #[should_panic(expected = "has changed in memory")]
-    fn a_settled_change_that_has_changed_in_memory_is_not_made() {
-        let mut patches = Patches::default();
-        patches.push(&write(0, &[7; PAGE_BYTES]));
-        patches.settle();
-        patches.merged[0].replaced ^= 2;
-        patches.overlay(&mut [0; PAGE_BYTES]);
+    fn any_mix_of_short_writes_and_adds_merges_to_the_same_bytes() {
+        for seed in 0..300 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let image: [u8; PAGE_BYTES] =
+                std::array::from_fn(|_| [255, 255, rng.random()][rng.random_range(0..3)]);
+            let (mut patches, mut expected) = (Patches::default(), image);
+            for _ in 0..rng.random_range(1..400) {
+                let start = rng.random_range(0..3 * LINE_BYTES as u16);
+                let bytes = [[255; 12], rng.random()][rng.random_range(0..2)];
+                let bytes = &bytes[..rng.random_range(1..=1 + seed as usize % 12)];
+                let mut runs = RunsBuilder::default();
+                [start, start + 61].into_iter().for_each(|start| runs.push(start.into(), bytes));
+                let lines = [start, start + 61].map(|start| Patch::Write { start, bytes }.lines());
+                let patch = match rng.random_range(0..6) {
+                    0 => Patch::Write { start, bytes },
+                    1 => Patch::Scatter { lines: lines[0] | lines[1], runs: runs.runs() },
+                    2 => Patch::Add { start: start / 8 * 8, delta: rng.random() },
+                    _ => Patch::Add { start: start / 8 * 8, delta: rng.random_range(-2..3) },
+                };
+                patch.overlay(&mut expected);
+                settle(&mut patches, patch);
+                if rng.random_bool(0.1) {
+                    patches.merge_all();
+                }
+            }
+            let mut got = image;
+            patches.overlay(&mut got);
+            assert!(got == expected, "seed {seed}");
+        }
     }
 
     #[test]
     #[should_panic(expected = "has changed in memory")]
     fn a_timed_change_that_has_changed_in_memory_is_not_made() {
         let mut patches = Patches::default();
-        patches.push(&write(0, &[7; 8]));
-        patches.pieces[8] ^= 1;
+        patches.push(Patch::Write { start: 0, bytes: &[7; 8] }, Time(1));
+        patches.packed[8] ^= 1;
         patches.overlay(&mut [0; PAGE_BYTES]);
     }
 }

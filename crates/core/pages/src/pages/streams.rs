@@ -85,12 +85,13 @@ impl Stream {
         }
     }
 
+    /// Whether a change to the page is to be added to it.
+    pub fn collects(&self, place: Place) -> bool {
+        place < self.passed && self.carries(place) && self.backlog_bytes <= self.most_backlog_bytes
+    }
+
     pub fn note(&mut self, place: Place, patch: &Piece<'_>) {
-        if place < self.passed
-            && self.carries(place)
-            && self.backlog_bytes <= self.most_backlog_bytes
-            && !planted(Bug::CheckpointMissesWrites)
-        {
+        if self.collects(place) && !planted(Bug::CheckpointMissesWrites) {
             if self.patches.last().is_none_or(|chunk| chunk.len() >= PATCH_CHUNK_BYTES) {
                 self.patches.push(Vec::new());
             }

@@ -6,15 +6,14 @@
 use std::sync::Arc;
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::chunk::Piece;
 use holdfast_wire::disk::FileId;
 use holdfast_wire::ops::{Op, add_to};
-use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 
 use super::{PageStore, Pending};
 use crate::pager::{Arrival, Port};
-use crate::pages::{NO_UNDO, StreamId, Want};
+use crate::pages::{NO_UNDO, Patch, StreamId, Want};
 use crate::versions::Versions;
 
 /// How many pages each chore visits at a time.
@@ -95,7 +94,8 @@ impl PageStore {
     fn take_in(&mut self, arrival: &Arrival) {
         if let Some(patches) = self.pages.take_in(arrival) {
             let keeps_past = self.needs_past(self.pages.stored(arrival.page).written_at);
-            patches.timed().for_each(|patch| self.redo(&patch, keeps_past));
+            patches.timed().for_each(|(patch, time)| self.redo(arrival.page, patch, time, keeps_past));
+            self.pages.keep_if_sparse(arrival.page, &patches);
         }
     }
 
@@ -103,45 +103,54 @@ impl PageStore {
         needs_past(&mut self.versions, time)
     }
 
-    fn redo(&mut self, patch: &Piece<'_>, keeps_past: bool) {
-        let (extent, time) = patch.change().expect("a patch is of a page");
-        let mut sum = [0; 8];
-        let (bytes, added) = match *patch {
-            Piece::Add { delta, .. } => {
-                sum.copy_from_slice(self.pages.stored(extent.page).read(extent));
-                add_to(&mut sum, delta);
-                (&sum[..], Some(delta))
-            }
-            Piece::Bytes { bytes, .. } if !bytes.is_empty() => (bytes, None),
-            _ => (&[0; PAGE_BYTES][..], None),
+    /// It leaves the same undo records as the change would have on a warm page.
+    fn redo(&mut self, page: PageNo, patch: Patch<'_>, time: Time, keeps_past: bool) {
+        let redo = |store: &mut PageStore, extent, bytes: &[u8], added| match store
+            .versions
+            .as_mut()
+            .filter(|_| keeps_past)
+        {
+            Some(versions) => versions.redo(&mut store.pages, extent, bytes, added, time),
+            None => store.pages.redo(extent, bytes, time, |_| NO_UNDO),
         };
-        match self.versions.as_mut().filter(|_| keeps_past) {
-            Some(versions) => versions.redo(&mut self.pages, extent, bytes, added, time),
-            None => self.pages.redo(extent, bytes, time, |_| NO_UNDO),
+        match patch {
+            Patch::Zero => redo(self, Extent::whole(page), &[0; PAGE_BYTES], None),
+            Patch::Write { start, bytes } => {
+                redo(self, Extent { page, start, len: bytes.len() as u16 }, bytes, None)
+            }
+            Patch::Add { start, delta } => {
+                let (extent, mut sum) = (Extent { page, start, len: 8 }, [0; 8]);
+                sum.copy_from_slice(self.pages.stored(page).read(extent));
+                add_to(&mut sum, delta);
+                redo(self, extent, &sum, Some(delta));
+            }
+            Patch::Scatter { lines: mask, runs } => {
+                let (lines, mut content) = (Lines { page, mask }, [0; PAGE_BYTES]);
+                for extent in lines.extents() {
+                    content[extent.bytes()].copy_from_slice(self.pages.stored(page).read(extent));
+                }
+                runs.overlay(&mut content);
+                lines.extents().for_each(|extent| redo(self, extent, &content[extent.bytes()], None));
+            }
         }
     }
 
-    /// Makes the op's writes as patches. Returns false, and leaves them to the caller, unless its page is cold.
+    /// Makes the op's writes as a patch. Returns false, and leaves them to the caller, unless its page is cold.
     #[inline(never)]
     pub(super) fn apply_to_cold(&mut self, op: Op, time: Time) -> bool {
-        let (Op::Write { page, .. } | Op::Add { page, .. }) = op else {
-            let Op::Scatter { lines, runs, .. } = op else { return false };
-            let page = lines.page;
-            let is_cold = self.stays_cold(page);
-            for (start, bytes) in runs.iter().filter(|_| is_cold) {
-                self.patch(&Piece::Bytes { page, start: start as u16, time, bytes }, time);
-            }
-            return is_cold;
+        let (page, patch) = match op {
+            Op::Write { page, start, bytes, .. } => (page, Patch::Write { start, bytes }),
+            Op::Add { page, start, delta } => (page, Patch::Add { start, delta }),
+            Op::Scatter { lines, runs, .. } => (lines.page, Patch::Scatter { lines: lines.mask, runs }),
+            Op::Read(_) | Op::Zero { .. } => return false,
         };
-        if !self.stays_cold(page) {
+        let is_whole = matches!(op, Op::Write { bytes, .. } if bytes.len() == PAGE_BYTES);
+        if !self.stays_cold(page) || (is_whole && self.versions.is_none()) {
             return false;
         }
-        match op {
-            Op::Write { bytes, .. } if bytes.len() == PAGE_BYTES && self.versions.is_none() => return false,
-            Op::Write { start, bytes, .. } => self.patch(&Piece::Bytes { page, start, time, bytes }, time),
-            Op::Add { start, delta, .. } => self.patch(&Piece::Add { page, start, time, delta }, time),
-            _ => unreachable!("it is one of those"),
-        }
+        // A patch that is settled at once would cut off the page's undo records, which an earlier add may still need.
+        let keeps_past = self.needs_past(time.max(self.pages.stored(page).written_at));
+        self.pages.patch(page, patch, time, keeps_past);
         true
     }
 
@@ -155,19 +164,10 @@ impl PageStore {
             self.pages.settle(page);
         }
         match self.pages.take_zero(page) {
-            Some(time) if self.needs_past(time) => {
-                self.pages.patch(&Piece::Bytes { page, start: 0, time, bytes: &[] }, true)
-            }
+            Some(time) if self.needs_past(time) => self.pages.patch(page, Patch::Zero, time, true),
             Some(time) => self.pages.empty(page, time),
             None => {}
         }
         self.pages.stored(page).is_cold()
-    }
-
-    /// A patch that is settled at once would cut off the page's undo records, which an earlier add may still need.
-    fn patch(&mut self, patch: &Piece<'_>, time: Time) {
-        let (Extent { page, .. }, _) = patch.change().expect("a patch is of a page");
-        let keeps_past = self.needs_past(time.max(self.pages.stored(page).written_at));
-        self.pages.patch(patch, keeps_past);
     }
 }

@@ -1,7 +1,6 @@
 //! Copying pages to another store while they change.
 
 use bytes::Bytes;
-use holdfast_wire::chunk::Piece;
 use holdfast_wire::disk::FileId;
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::ops::add_to;
@@ -9,7 +8,7 @@ use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 
 use super::PageStore;
-use crate::pages::{StreamId, Stretch};
+use crate::pages::{Patch, StreamId, Stretch};
 
 /// A stream that has to wait for zeroed pages to be emptied does so many itself. Nobody else may, as for a draft.
 const EMPTIED_AT_ONCE: usize = 1024;
@@ -80,7 +79,7 @@ impl PageStore {
             self.make_way(page);
         }
         if self.pages.get(page).is_cold() && (1..PAGE_BYTES).contains(&bytes.len()) {
-            return self.pages.patch(&Piece::Bytes { page, start, time, bytes }, false);
+            return self.pages.patch(page, Patch::Write { start, bytes }, time, false);
         }
         self.pages.write(page, start, bytes, time);
     }
@@ -88,7 +87,7 @@ impl PageStore {
     /// Likewise for an add, which must be aligned.
     pub fn load_add(&mut self, page: PageNo, start: u16, delta: i64, time: Time) {
         if self.pages.get(page).is_cold() {
-            return self.pages.patch(&Piece::Add { page, start, time, delta }, false);
+            return self.pages.patch(page, Patch::Add { start, delta }, time, false);
         }
         let mut sum = [0; 8];
         sum.copy_from_slice(self.pages.read(Extent { page, start, len: 8 }));

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use holdfast_wire::disk::DiskOp;
-use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::ops::{Op, OpsBuilder, RunsBuilder};
+use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PageNo};
 
 use super::*;
 use crate::Pager;
@@ -110,4 +111,74 @@ fn a_refused_block_costs_none_of_the_pages_that_were_read_with_it() {
         store.take_arrivals();
     }
     assert_eq!([0, 1].map(|page| first_byte(&store, page)), [Err(Pending(0)), Ok(7)]);
+}
+
+fn apply(store: &mut PageStore, op: Op, time: u64) {
+    let mut ops = OpsBuilder::default();
+    ops.push(op);
+    store.apply(ops.finish().borrowed(), Time(time), &|_| true);
+    store.report();
+}
+
+fn write_strided(store: &mut PageStore, stride: usize, time: u64) {
+    let mut runs = RunsBuilder::default();
+    (0..PAGE_BYTES).step_by(stride).for_each(|start| runs.push(start, &[time as u8]));
+    let mask = (0..PAGE_BYTES).step_by(stride).fold(0, |mask, start| mask | 1 << (start / 64));
+    apply(store, Op::Scatter { lines: Lines { page: 0, mask }, read: false, runs: runs.runs() }, time);
+}
+
+#[test]
+fn adds_to_a_cold_page_merge_beside_a_word_that_is_partly_written() {
+    for adds_before in [0, 1] {
+        let (mut store, mut pager) = store_and_pager();
+        let mut expected = [u64::from_le_bytes([7; 8]); 8];
+        for round in 0..200 {
+            if round == adds_before {
+                apply(&mut store, Op::Write { page: 0, start: 0, read: false, bytes: &[255; 4] }, 2);
+                expected[0] |= u64::from(u32::MAX);
+            }
+            for (start, word) in (0..).step_by(8).zip(&mut expected) {
+                apply(&mut store, Op::Add { page: 0, start, delta: 1 }, 2);
+                *word += 1;
+            }
+        }
+        assert!(store.port().residency().patch_bytes < PAGE_BYTES as u64);
+        assert_eq!(store.fetch([0]), Err(Pending(0)));
+        answer_reads(&mut store, &mut pager, 7);
+        let words = store.page(0).read(Extent { page: 0, start: 0, len: 64 });
+        assert_eq!(words, Ok(expected.map(u64::to_le_bytes).as_flattened()));
+    }
+}
+
+#[test]
+fn a_strided_write_to_a_cold_page_takes_little_more_than_it_did_in_its_try() {
+    for (stride, has_readers) in [(2, true), (2, false), (64, true), (64, false)] {
+        let (mut store, _pager) = store_and_pager();
+        if has_readers {
+            store.keep_versions(Time(1), usize::MAX);
+        }
+        for count in 1..=if stride == 2 { 1 } else { 20 } {
+            write_strided(&mut store, stride, 1 + count);
+            let most_bytes = 128 + count * (2 * PAGE_BYTES / stride + 64) as u64;
+            assert!(store.port().residency().patch_bytes <= most_bytes, "{count} of stride {stride}");
+        }
+    }
+}
+
+#[test]
+fn reading_a_cold_page_with_a_strided_write_pins_no_memory() {
+    let (mut store, mut pager) = store_and_pager();
+    write_strided(&mut store, 64, 2);
+    let mut expected = [7; PAGE_BYTES];
+    expected.iter_mut().step_by(64).for_each(|byte| *byte = 2);
+    for start in 1..4 {
+        assert_eq!(store.fetch([0]), Err(Pending(0)));
+        answer_reads(&mut store, &mut pager, 7);
+        assert_eq!(store.page(0).read(Extent::whole(0)), Ok(&expected[..]));
+        apply(&mut store, Op::Write { page: 0, start, read: false, bytes: &[9] }, 3);
+        expected[usize::from(start)] = 9;
+        store.evict(0);
+        store.report();
+        assert!(store.port().residency().patch_bytes < 512);
+    }
 }

@@ -40,6 +40,16 @@ impl<'a> Reader<'a> {
 }
 
 impl<'a> Runs<'a> {
+    /// Undoes [`Runs::packed`].
+    pub fn of_packed(packed: &'a [u8]) -> Runs<'a> {
+        Runs(packed)
+    }
+
+    /// As they are sent.
+    pub fn packed(self) -> &'a [u8] {
+        self.0
+    }
+
     fn reader(self) -> Reader<'a> {
         Reader { rest: self.0, end: 0, len: 0 }
     }
