@@ -10,10 +10,15 @@ use crate::{Addr, AsyncSection, Result};
 pub(super) const HEADER_BYTES: usize = 16;
 /// Where a header has [`Header::table`]. Six bytes hold any address.
 pub(super) const TABLE: Range<usize> = 8..14;
+/// What a header can count beside a serial. Only the index blocks of a queue with the largest values have room for more.
+pub(super) const MAX_ENTRIES: usize = u8::MAX as usize;
+/// Before version 4 such a block had up to 511 links. Its count's second byte is then this, which no serial is.
+const LONG_COUNT: u64 = 1;
 
 #[derive(Default)]
 pub(super) struct Header {
-    pub count: u8,
+    /// If it is above [`MAX_ENTRIES`], the block has no serial.
+    pub count: u16,
     /// In a queue's index: how many index blocks lie between this one and the leaves. In a map: the salt of `table`.
     pub height: u32,
     /// In a map: the table that took this bucket's entries, or 0. In a queue's front: its [note](super::quiet). In its root: its [slots](super::slots).
@@ -26,10 +31,13 @@ impl Header {
     pub fn parse(block: &[u8]) -> Header {
         let [low, high]: [u64; 2] = bytemuck::pod_read_unaligned(&block[..HEADER_BYTES]);
         let serial = u64::from(low as u32 >> 8) | high >> 48 << 24;
-        Header { count: low as u8, height: (low >> 32) as u32, table: high % (1 << 48), serial }
+        let (count, serial) =
+            if serial == LONG_COUNT { (low as u16, 0) } else { ((low as u8).into(), serial) };
+        Header { count, height: (low >> 32) as u32, table: high % (1 << 48), serial }
     }
 
     pub fn to_bytes(&self) -> [u8; HEADER_BYTES] {
+        assert!(usize::from(self.count) <= MAX_ENTRIES || self.serial == 0, "the count overlaps the serial");
         let low = u64::from(self.count) | (self.serial % (1 << 24)) << 8 | u64::from(self.height) << 32;
         bytemuck::cast([low, self.table | self.serial >> 24 << 48])
     }
@@ -88,6 +96,17 @@ impl Block {
         Ok(Block { addr, height, table, serial, entry_bytes, entries, stored })
     }
 
+    /// For an index block below a root, which is never empty. Release 0.4.0 counted its 256th link as none, and left it alone from then on.
+    pub fn undo_wrapped_count(&mut self) {
+        let all = self.stored[HEADER_BYTES..].get(..(MAX_ENTRIES + 1) * self.entry_bytes);
+        if self.is_empty()
+            && let Some(all) =
+                all.filter(|all| all[MAX_ENTRIES * self.entry_bytes..].iter().any(|&it| it != 0))
+        {
+            self.entries = all.to_vec();
+        }
+    }
+
     /// A new, empty block of the same form, on the same home if possible.
     pub async fn sibling(&self, section: &mut AsyncSection) -> Result<Block> {
         let addr = section.alloc(self.stored.len(), self.addr).await?;
@@ -95,8 +114,10 @@ impl Block {
     }
 
     pub fn store(self, section: &mut AsyncSection) -> Result<()> {
-        let header =
-            Header { count: self.len() as u8, height: self.height, table: self.table, serial: self.serial };
+        let count = u16::try_from(self.len()).expect("no block has room for so many entries");
+        // A long root is an old queue's, for which the heap answers until it has a serial.
+        let serial = if self.len() > MAX_ENTRIES { 0 } else { self.serial };
+        let header = Header { count, height: self.height, table: self.table, serial };
         let bytes = [&header.to_bytes(), &self.entries[..]].concat();
         section.write_changes(self.addr, &self.stored[..bytes.len()], &bytes)
     }
@@ -110,7 +131,7 @@ impl Block {
     }
 
     pub fn overflows(&self) -> bool {
-        HEADER_BYTES + self.entries.len() > self.stored.len()
+        HEADER_BYTES + self.entries.len() > self.stored.len() || self.len() > MAX_ENTRIES
     }
 
     pub fn entries(&self) -> std::slice::ChunksExact<'_, u8> {

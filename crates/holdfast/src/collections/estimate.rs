@@ -71,7 +71,10 @@ async fn children(section: &mut AsyncSection, index: Sampled, block_bytes: usize
     let mut stored = vec![0; block_bytes];
     section.glance(index.addr, &mut stored).await?;
     let block = Block::parse(index.addr, stored, INDEX_ENTRY_BYTES).ok().filter(|it| it.height < index.level);
-    let Some(block) = block else { return Ok(Vec::new()) };
+    let Some(mut block) = block else { return Ok(Vec::new()) };
+    if index.level <= MAX_HEIGHT {
+        block.undo_wrapped_count();
+    }
     let links = block
         .entries()
         .map(|link| link_of(link).1)

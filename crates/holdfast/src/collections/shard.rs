@@ -9,7 +9,7 @@
 
 use holdfast_wire::space::LINE_BYTES;
 
-use super::block::{Block, HEADER_BYTES, Header};
+use super::block::{Block, HEADER_BYTES, Header, MAX_ENTRIES};
 use super::handle::{Contents, Handle, Kind, damaged};
 use super::serial::is_blank;
 use crate::heap::books::PAGE;
@@ -337,6 +337,9 @@ impl Shard {
         let mut root = self.index(section, self.root(), None).await?;
         while root.height > 0 && root.len() == 1 {
             let mut child = self.index(section, link_of(root.entry(0)).1, Some(root.height - 1)).await?;
+            if child.len() > MAX_ENTRIES {
+                break;
+            }
             root.replace_entries(child.split_off(0));
             root.height = child.height;
             section.free(child.addr).await?;
@@ -384,7 +387,10 @@ impl Shard {
 
     /// Loads the root, or a block below it, which must be of the given height and not empty.
     async fn index(self, section: &mut AsyncSection, addr: Addr, height: Option<u32>) -> Result<Block> {
-        let block = self.load(section, addr, INDEX_ENTRY_BYTES).await?;
+        let mut block = self.load(section, addr, INDEX_ENTRY_BYTES).await?;
+        if height.is_some() {
+            block.undo_wrapped_count();
+        }
         let sound = match height {
             Some(height) => block.height == height && !block.is_empty(),
             None => block.height <= MAX_HEIGHT,
