@@ -141,3 +141,20 @@ fn bad_calls_are_invalid_and_lose_the_try() {
     assert_eq!(current(&space, at(0)), 0);
     assert_eq!((space.home_of(at(STRIPE)), space.home_of(end)), (Some(1), None));
 }
+
+/// Each range takes two whole lines, so all would come to 512 MiB. With eight times as many, their places once wrapped.
+#[test]
+fn a_prefetch_fetches_a_bounded_amount_however_short_its_ranges_are() {
+    let cluster = Cluster::start(1, 1);
+    let space = attach(&cluster);
+    space.set_timeout(std::time::Duration::from_secs(300));
+    set(&space, at(PAGE), 2);
+    let mut ranges = Vec::from_iter((0..4 << 20).map(|nth| (at(nth % 63 * 64 + 63), 2)));
+    ranges.push((at(PAGE), 2));
+    let mut section = space.begin().unwrap();
+    section.prefetch(&ranges).unwrap();
+    assert_eq!(get(&mut section, at(PAGE)), Ok(2));
+    drop(section);
+    let fetched_bytes = space.stats().cache_misses * 64;
+    assert!(fetched_bytes < 129 << 20, "it has fetched {fetched_bytes} bytes");
+}

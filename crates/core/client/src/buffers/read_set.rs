@@ -73,12 +73,12 @@ enum Source {
 pub struct Held {
     /// In which of the large buffers, if not among the gathered bytes.
     large: Option<u32>,
-    at: u32,
+    at: usize,
 }
 
 impl Held {
     pub fn skip(self, bytes: usize) -> Held {
-        Held { at: self.at + bytes as u32, ..self }
+        Held { at: self.at + bytes, ..self }
     }
 }
 
@@ -112,7 +112,7 @@ impl Page {
             for run in runs(lines & piece.lines) {
                 let (from, to) =
                     ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
-                let source = &bytes[piece.held.at as usize + from - usize::from(piece.start)..][..to - from];
+                let source = &bytes[piece.held.at + from - usize::from(piece.start)..][..to - from];
                 into[from - wanted.start..to - wanted.start].copy_from_slice(source);
             }
         }
@@ -156,7 +156,7 @@ impl ReadSet {
 
     /// Keeps the bytes of about so many pages, for [`ReadSet::insert`].
     pub fn hold_gathered(&mut self, mut bytes: Vec<u8>, pages: usize) -> Held {
-        let held = Held { large: None, at: self.gathered.len() as u32 };
+        let held = Held { large: None, at: self.gathered.len() };
         self.pages.expect(pages);
         self.held_bytes += bytes.len();
         if self.gathered.is_empty() {
@@ -171,8 +171,9 @@ impl ReadSet {
 
     pub fn hold(&mut self, bytes: Bytes) -> Held {
         self.held_bytes += bytes.len();
+        let nth = u32::try_from(self.large.len()).expect("a try lets go of its bytes long before");
         self.large.push(bytes);
-        Held { large: Some(self.large.len() as u32 - 1), at: 0 }
+        Held { large: Some(nth), at: 0 }
     }
 
     /// The page's lines that are at hand, and how often it has been fetched from.
@@ -223,7 +224,7 @@ impl ReadSet {
     /// Has `copy` append the bytes of `extent`, which is whole lines, and keeps them if it returns their span.
     #[inline]
     pub fn insert_copy(&mut self, extent: Extent, copy: impl FnOnce(&mut Vec<u8>) -> Option<Span>) -> bool {
-        let held = Held { large: None, at: self.gathered.len() as u32 };
+        let held = Held { large: None, at: self.gathered.len() };
         let Some(span) = copy(&mut self.gathered) else { return false };
         self.held_bytes += usize::from(extent.len);
         self.insert_piece(extent, held, span, Source::Cache);
@@ -234,7 +235,7 @@ impl ReadSet {
     pub fn insert_extras(&mut self, lines: Lines, mut bytes: &[u8], span: Span) {
         for extent in lines.extents() {
             let its = bytes.split_off(..usize::from(extent.len)).expect("each line has its bytes");
-            let held = Held { large: None, at: self.gathered.len() as u32 };
+            let held = Held { large: None, at: self.gathered.len() };
             self.gathered.extend_from_slice(its);
             self.held_bytes += its.len();
             self.insert_piece(extent, held, span, Source::Guess);
@@ -248,7 +249,7 @@ impl ReadSet {
 
     pub fn bytes(&self, held: Held, len: usize) -> &[u8] {
         let bytes = held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
-        &bytes[held.at as usize..][..len]
+        &bytes[held.at..][..len]
     }
 
     fn insert_piece(&mut self, extent: Extent, held: Held, span: Span, source: Source) {
