@@ -1,10 +1,12 @@
 //! This process's copies of the index nodes of [ordered maps](crate::collections::OrderedMap), and the splits that it has begun.
 //!
 //! Nothing keeps them up to date. They only say where to look, and the node that is found there shows whether it is the right one.
+//! It shows that only to a try that reads no earlier than the copy was made, since a load's nodes are there before it commits.
 
 use std::sync::{Arc, PoisonError, RwLock, Weak};
 use std::time::{Duration, Instant};
 
+use holdfast_client::SeenAt;
 use rustc_hash::FxHashMap;
 
 /// Enough for the index of about a billion small entries. Beyond it, all are dropped.
@@ -17,11 +19,17 @@ pub(crate) const TIME_TO_SPLIT: Duration = Duration::from_millis(500);
 /// A node's address, and the random tag that tells it from all that have been there.
 pub(crate) type Link = [u64; 2];
 
-#[derive(PartialEq)]
 pub(crate) struct Hint {
     pub height: u8,
     /// In order, each child's first key and its link.
     pub entries: Vec<u8>,
+    pub seen_at: SeenAt,
+}
+
+impl Hint {
+    pub fn agrees_with(&self, other: &Hint) -> bool {
+        self.height == other.height && self.entries == other.entries
+    }
 }
 
 fn bytes_of(hint: &Hint) -> usize {
@@ -74,6 +82,12 @@ impl Hints {
 
     pub fn keep(&self, node: Link, hint: Arc<Hint>) {
         let mut kept = self.kept.write().unwrap_or_else(PoisonError::into_inner);
+        // The earlier of two that agree serves more tries.
+        let is_no_better =
+            |former: &Arc<Hint>| hint.agrees_with(former) && hint.seen_at.is_no_earlier_than(former.seen_at);
+        if kept.nodes.get(&node).is_some_and(is_no_better) {
+            return;
+        }
         if kept.bytes > MAX_BYTES {
             *kept = Kept::default();
         }

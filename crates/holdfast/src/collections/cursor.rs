@@ -40,6 +40,16 @@ struct Waiting {
 }
 
 impl Waiting {
+    /// The cursor may lead into a table that this bucket has yet to get, in a state older than the cursor. Nothing there has its order.
+    fn expect_order_of(&self, cursor: &Cursor) -> Result<()> {
+        if self.place < *cursor && !self.table.knows_order_behind(&self.bucket) {
+            return Err(invalid(
+                "this cursor is from a later state of the map than the section reads: scan in ordinary sections, or all in one snapshot",
+            ));
+        }
+        Ok(())
+    }
+
     fn is_passed(&self, entry: &[u8], cursor: &Cursor) -> bool {
         let (mut table, mut place) = (self.table, self.place);
         while place < *cursor && table.depth < MAX_DEPTH {
@@ -87,6 +97,7 @@ pub async fn scan(
                 Table::first(map)
             }
             Some(next) if next.bucket.table == 0 => {
+                next.expect_order_of(from)?;
                 entries.extend(next.bucket.entries().filter(|entry| !next.is_passed(entry, from)).flatten());
                 continue;
             }

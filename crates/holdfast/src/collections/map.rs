@@ -308,6 +308,11 @@ impl Table {
         Table { buckets, salt: buckets.is_salted().then_some(salt), depth: self.depth + 1 }
     }
 
+    /// Whether [`Table::behind`] orders keys as any table will that this bucket gets later. It has none now.
+    pub(super) fn knows_order_behind(&self, bucket: &Block) -> bool {
+        !self.buckets.is_salted() || self.buckets.shrinks() && self.salt.unwrap_or(bucket.height) != 0
+    }
+
     pub(super) fn range(&self) -> (Addr, usize) {
         (self.buckets.addr(), (self.buckets.count as usize).saturating_mul(bucket_bytes(&self.buckets)))
     }

@@ -1,5 +1,6 @@
 //! Sections through the Rust interface, against real nodes.
 
+mod beside_loads;
 mod bytes;
 mod cache;
 mod calls;

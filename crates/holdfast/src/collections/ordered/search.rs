@@ -3,8 +3,12 @@
 //! The way down follows [hints](crate::hints), which may be out of date. Only the header at its end is read. Its tag shows that the
 //! node is still in this map, and its bounds that the key belongs there. So a lookup takes one round trip at any size, and conflicts
 //! with no split but its own leaf's.
+//!
+//! A load saves its nodes, tags and all, before it commits. So a header counts only if the try reads no earlier than the hints were seen.
 
 use std::sync::Arc;
+
+use holdfast_client::SeenAt;
 
 use super::node::{Node, Tree, addr_of, link_in, width_of};
 use crate::collections::handle::damaged;
@@ -30,6 +34,13 @@ pub(super) enum Part {
     Whole,
 }
 
+/// Where a descent has led.
+struct Way {
+    link: Link,
+    /// Of the hint that had the link. The root's link is in the handle.
+    seen_at: Option<SeenAt>,
+}
+
 impl Tree {
     /// The node of this height where the key belongs.
     pub async fn locate(
@@ -42,15 +53,19 @@ impl Tree {
         let mut astray = None;
         // Another thread may have renewed the hints while this one followed them.
         for source in [Source::Hints, Source::Hints, Source::Glances, Source::Reads] {
-            let Some(link) = self.descend(section, key, height, source).await? else { continue };
+            let Some(Way { link, seen_at }) = self.descend(section, key, height, source).await? else {
+                continue;
+            };
             if astray.replace(link) == Some(link) && source == Source::Hints {
                 continue;
             }
             let (ranges, count) = self.ranges(link, key, height, part);
             section.prefetch(&ranges[..count]).await?;
             let node = self.read_header(section, link).await?;
-            if let Some(node) = node.filter(|node| node.height == height && node.covers(key)) {
-                return Ok(node);
+            let Some(node) = node.filter(|node| node.height == height && node.covers(key)) else { continue };
+            match seen_at {
+                Some(seen_at) if source != Source::Reads && !section.has_reached(seen_at).await? => {}
+                _ => return Ok(node),
             }
         }
         self.expect_live(section).await?;
@@ -70,7 +85,7 @@ impl Tree {
         let mut all = Vec::new();
         for key in keys {
             if let Some(leaf) = self.descend(section, key, 0, Source::Hints).await? {
-                all.extend(self.ranges(leaf, key, 0, Part::Buckets).0);
+                all.extend(self.ranges(leaf.link, key, 0, Part::Buckets).0);
             }
         }
         all.sort_unstable();
@@ -89,7 +104,7 @@ impl Tree {
         let Some(parent) = self.descend(section, from, 1, Source::Hints).await? else {
             return Ok(Vec::new());
         };
-        let hint = self.hint(section, parent, Source::Hints).await?.filter(|hint| hint.height == 1);
+        let hint = self.hint(section, parent.link, Source::Hints).await?.filter(|hint| hint.height == 1);
         let Some(hint) = hint else { return Ok(Vec::new()) };
         let Some(start) = self.place_of(&hint, from) else { return Ok(Vec::new()) };
         let end = self.place_of(&hint, to).unwrap_or(0);
@@ -116,15 +131,15 @@ impl Tree {
         key: &[u8],
         height: u8,
         source: Source,
-    ) -> Result<Option<Link>> {
+    ) -> Result<Option<Way>> {
         // A forked child's try has failed, and must take no lock.
         section.check()?;
         if source == Source::Glances {
             section.prefetch(&self.hinted_path(section, key, height)).await?;
         }
-        let (mut link, mut expected) = (self.root, None);
+        let (mut way, mut expected) = (Way { link: self.root, seen_at: None }, None);
         while expected != Some(height) {
-            let Some(hint) = self.hint(section, link, source).await? else { return Ok(None) };
+            let Some(hint) = self.hint(section, way.link, source).await? else { return Ok(None) };
             if expected.is_some_and(|expected| expected != hint.height) || hint.height < height {
                 return Ok(None);
             }
@@ -132,10 +147,12 @@ impl Tree {
                 break;
             }
             let child = self.place_of(&hint, key).and_then(|place| self.child(section, &hint, place));
-            let Some(child) = child else { return Ok(None) };
-            (link, expected) = (child, Some(hint.height - 1));
+            // A hint may itself be of a node that only a later hint has led to.
+            let seen_at = way.seen_at.map_or(Some(hint.seen_at), |above| above.latest(hint.seen_at));
+            let (Some(link), Some(_)) = (child, seen_at) else { return Ok(None) };
+            (way, expected) = (Way { link, seen_at }, Some(hint.height - 1));
         }
-        Ok(Some(link))
+        Ok(Some(way))
     }
 
     /// The index nodes above this height that the key seemed to lead through. Most of them still do.
@@ -178,22 +195,22 @@ impl Tree {
         let (header, body) = stored.split_at_mut(self.header_bytes);
         look(section, addr_of(link), header, source).await?;
         let Some(node) = self.parse(link, header) else { return Ok(None) };
-        let mut hint = Hint { height: node.height, entries: Vec::new() };
+        let mut entries = Vec::new();
         if node.height > 0 {
             // One by one, since a glance at what the try has changed is a read.
             let level = self.level(node.height);
             for (index, bucket) in body.chunks_exact_mut(level.bucket_bytes).enumerate() {
                 look(section, self.bucket(link, level, index).0, bucket, source).await?;
             }
-            let Ok(entries) = self.sorted(&node, body) else { return Ok(None) };
-            hint.entries = entries;
+            let Ok(sorted) = self.sorted(&node, body) else { return Ok(None) };
+            entries = sorted;
         }
-        let hint = Arc::new(hint);
+        let hint = Arc::new(Hint { height: node.height, entries, seen_at: section.seen_at() });
         let hints = &section.space().0.hints;
         // A load's nodes are in the space before it commits, where nobody else may find them.
         if section.load.is_none() {
             hints.keep(link, hint.clone());
-        } else if hints.get(link).is_some_and(|kept| kept != hint) {
+        } else if hints.get(link).is_some_and(|kept| !kept.agrees_with(&hint)) {
             // It may lead to freed memory that the load then reserves, so that each try would lose to itself.
             hints.forget(link);
         }
