@@ -38,6 +38,7 @@ A worker is a child process, so that a mount that hangs holds no thread of the n
 Stamps recur if all nodes go back, so a point is added to only within its timeline. `give-up` and `trust-disks` can lose commits that a point has, and the view keeps no lasting record of those.
 So any order of the operator's also ends the chain. That is more than is needed: `add` loses nothing.
 The command looks for an order after each pass too, since a pass may have [waited for one](../runs/checks-0.4-backups.md).
+All that missed a home that goes back by itself, so it now [compares each group's voters](backup-pasts.md) as well.
 
 ## Figures
 **The aim, eight times the speed of `3d4daf35` on 16 machines, was missed:** [a backup was 7.6 times as fast, and a restore 2.6](../runs/large-data-on-16.md). `bench/backup/run --folder --new-homes 12` times this kind on one machine.

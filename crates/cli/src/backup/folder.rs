@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use holdfast::backup::folder::{self, Nodes, Point, Roster, Taken};
 use holdfast_admin::{Operator, Surveyor};
 use holdfast_transport::ClusterFile;
+use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::view::orders::Duty;
 use holdfast_wire::{NodeId, Role};
 
@@ -56,6 +57,7 @@ impl Nodes for Workers {
             nodes: nodes.map(|node| (node, survey.status_of(node).is_some())).collect(),
             leaders: survey.view.homes.iter().map(|home| home.leader.map(|(node, _)| node)).collect(),
             ordered_at: survey.view.ordered_at,
+            incumbents: Incumbents::of(survey.statuses()),
         }
     }
 

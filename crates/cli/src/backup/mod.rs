@@ -12,6 +12,8 @@ use anyhow::{Context, Error, bail, ensure};
 use bytesize::ByteSize;
 use holdfast::backup::{self, Backup, BackupError, Summary, Trickle, Turn};
 use holdfast_admin::{Answer, Operator, Status, Survey, Surveyor};
+use holdfast_transport::ClusterFile;
+use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{NodeId, View};
 use rustix::fs::{FlockOperation, flock};
@@ -31,6 +33,7 @@ const WORKERS_LEAVING_TIME: Duration = Duration::from_secs(20);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last attempt begins before this, and ends within a minute.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(50);
+const MOST_FRESH_STARTS: u32 = 12;
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
 const SALVAGED: &str =
     "SALVAGED: it may lack commits, hold parts of sections, and hold tries that had failed";
@@ -124,24 +127,58 @@ fn write_file(cluster: &ClusterOption, file: &Path) -> anyhow::Result<()> {
     let began = Instant::now();
     let folder = destination::folder_of(&path);
     let cannot_write = || format!("cannot write {out}");
-    let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
-    let draft = draft.with_context(cannot_write)?;
     // The system's temporary folder may be small, or in memory.
     _ = tempfile::env::override_temp_dir(folder);
+    let (draft, summary) = copy_one_past(&space, &cluster.load()?, folder).with_context(cannot_write)?;
+    draft.as_file().sync_all().with_context(cannot_write)?;
+    publish(draft, &path, folder, replaced).with_context(cannot_write)?;
+    crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+}
+
+/// Begins again if a group may have gone back meanwhile, since the copy could then have lines of both pasts.
+fn copy_one_past(
+    space: &holdfast::Space,
+    file: &ClusterFile,
+    folder: &Path,
+) -> anyhow::Result<(NamedTempFile, Summary)> {
+    // A salvage is no single past anyway.
+    let look = || -> anyhow::Result<Incumbents> {
+        Ok(match file.salvage {
+            true => Incumbents::default(),
+            false => Incumbents::of(Surveyor::new(file)?.survey().statuses()),
+        })
+    };
+    let mut before = look()?;
+    for _ in 0..MOST_FRESH_STARTS {
+        let copied = copy(space, file, folder)?;
+        let after = look()?;
+        let Some(group) = after.first_break(&before) else { return Ok(copied) };
+        holdfast_cli::say!("Beginning again, since most nodes of {group} have restarted meanwhile.");
+        before = after;
+    }
+    bail!(
+        "most nodes of some group have restarted during each of {MOST_FRESH_STARTS} attempts. See `holdfast status`"
+    )
+}
+
+fn copy(
+    space: &holdfast::Space,
+    file: &ClusterFile,
+    folder: &Path,
+) -> anyhow::Result<(NamedTempFile, Summary)> {
+    let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder)?;
     let trickle = Trickle::new(draft.as_file());
     let show = meter("copied");
     let take = |brake: Option<&brake::Brake>| {
-        let Some(brake) = brake else { return backup::take(&space, trickle, &show) };
+        let Some(brake) = brake else { return backup::take(space, trickle, &show) };
         let progress = |done, all| {
             brake.note_progress();
             show(done, all);
         };
-        backup::take_limiting(&space, trickle, &progress, Some(&|rate| brake.limit(rate)))
+        backup::take_limiting(space, trickle, &progress, Some(&|rate| brake.limit(rate)))
     };
-    let summary = brake::with_brake(&cluster.load()?, take).with_context(cannot_write)?;
-    draft.as_file().sync_all().with_context(cannot_write)?;
-    publish(draft, &path, folder, replaced).with_context(cannot_write)?;
-    crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+    let summary = brake::with_brake(file, take)?;
+    Ok((draft, summary))
 }
 
 /// Like any later step, this outlasts a stall. It gives up early only if the nodes say why it cannot succeed.
@@ -247,7 +284,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
 }
 
-fn load_target(cluster: &ClusterOption) -> anyhow::Result<holdfast_transport::ClusterFile> {
+fn load_target(cluster: &ClusterOption) -> anyhow::Result<ClusterFile> {
     let file = cluster.load()?;
     ensure!(!file.salvage, "that file is a salvage's. Restore into a new cluster, from `holdfast init`");
     Ok(file)

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use holdfast::SPACE_BASE;
-use holdfast::backup::folder::{Nodes, Roster};
+use holdfast::backup::folder::{Nodes, Roster, Taken};
 use holdfast_admin::Surveyor;
 use holdfast_testbed::Cluster;
 use holdfast_transport::ClusterFile;
+use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::{NodeId, Role};
 
 use crate::backup::{build, restore_words, walk};
@@ -16,7 +17,7 @@ use crate::load::{audit, under_load};
 use crate::mistakes::Stepped;
 use crate::*;
 
-const BACK_UP: &str = "backup --cluster cluster.toml --to saved";
+pub const BACK_UP: &str = "backup --cluster cluster.toml --to saved";
 const MIB: usize = 1 << 20;
 
 /// The part files, the largest last.
@@ -46,7 +47,7 @@ pub fn fill(space: &Space, mibs: usize) -> Addr {
     block
 }
 
-fn read_mib(space: &Space, block: Addr, mib: usize) -> Vec<u8> {
+pub fn read_mib(space: &Space, block: Addr, mib: usize) -> Vec<u8> {
     let mut bytes = vec![0; MIB];
     space.run_read_only(|it| it.read(Addr(block.0 + (mib * MIB) as u64), &mut bytes)).unwrap();
     bytes
@@ -179,14 +180,23 @@ fn kills_during_a_backup_and_a_restore_lose_nothing() {
     assert_filled(&space, block, MIBS);
 }
 
+fn roster_of(surveyor: &mut Surveyor) -> Roster {
+    let survey = surveyor.survey();
+    Roster {
+        nodes: survey.view.node_ids().map(|node| (node, true)).collect(),
+        leaders: Vec::new(),
+        ordered_at: survey.view.ordered_at,
+        incumbents: Incumbents::of(survey.statuses()),
+    }
+}
+
 /// The real nodes, which the command hears so late that a program can rewrite everything in each pass.
 struct Slow<F>(Surveyor, F, Option<u64>);
 
 impl<F: FnMut(Option<u64>)> Nodes for Slow<F> {
     fn roster(&mut self) -> Roster {
         self.2 = None;
-        let nodes = self.0.survey().view.node_ids().map(|node| (node, true)).collect();
-        Roster { nodes, leaders: Vec::new(), ordered_at: 0 }
+        roster_of(&mut self.0)
     }
 
     fn exchange(
@@ -303,9 +313,7 @@ struct Preceded<F>(Surveyor, Option<F>);
 
 impl<F: FnOnce()> Nodes for Preceded<F> {
     fn roster(&mut self) -> Roster {
-        let view = self.0.survey().view;
-        let nodes = view.node_ids().map(|node| (node, true)).collect();
-        Roster { nodes, leaders: Vec::new(), ordered_at: view.ordered_at }
+        roster_of(&mut self.0)
     }
 
     fn exchange(
@@ -325,6 +333,14 @@ impl<F: FnOnce()> Nodes for Preceded<F> {
     }
 }
 
+/// As [`BACK_UP`], with `event` between the first look at the cluster and the first copying.
+pub fn back_up_after(folder: &Path, event: impl FnOnce()) -> Taken {
+    let file = folder.join("cluster.toml");
+    let mut nodes = Preceded(Surveyor::new(&ClusterFile::load(&file).unwrap()).unwrap(), Some(event));
+    let reader = holdfast::backup::attach(&file).unwrap();
+    holdfast::backup::folder::take(&reader, &mut nodes, &folder.join("saved"), &|_, _| {}).unwrap()
+}
+
 /// A backup waits for a home that is down, and the order that brings the home back may lose commits that the last point has.
 #[test]
 fn an_order_during_a_backup_makes_it_copy_everything() {
@@ -333,11 +349,7 @@ fn an_order_during_a_backup_makes_it_copy_everything() {
     count(&attach(folder), 7);
     succeeds(folder, BACK_UP);
     let order = || drop(succeeds(folder, "trust-disks on --cluster cluster.toml"));
-    let surveyor = Surveyor::new(&ClusterFile::load(cluster.cluster_file()).unwrap()).unwrap();
-    let reader = holdfast::backup::attach(cluster.cluster_file()).unwrap();
-    let taken =
-        holdfast::backup::folder::take(&reader, &mut Preceded(surveyor, Some(order)), &saved, &|_, _| {});
-    assert_eq!(taken.unwrap().base, None);
+    assert_eq!(back_up_after(folder, order).base, None);
     assert_contains(&succeeds(folder, BACK_UP), "the changes since point 2");
 
     let target = Cluster::start(1, 2);

@@ -3,6 +3,7 @@
 mod attaching;
 mod backup;
 mod backup_folders;
+mod backup_pasts;
 mod bad_input;
 mod cold;
 mod conflicts;

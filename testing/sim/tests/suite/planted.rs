@@ -19,6 +19,7 @@ use crate::traps::*;
 /// Each of these is also a test by itself, and so is known to pass without its bug.
 fn trap_for(bug: Bug) -> fn() {
     match bug {
+        Bug::OnlyTheRootEndsAChain => crate::backup_pasts::points_follow_a_single_replica_back_to_its_old_disk,
         Bug::CopiesShareKeys => crate::copies::halves_of_two_copies_tries_make_no_commit,
         Bug::CopiesShareIds => crate::copies::a_witness_has_one_try_open_under_an_id,
         Bug::CopiesShareEpoch => crate::copies::copies_of_a_live_program_soon_have_epochs_of_their_own,

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use holdfast_wire::NodeId;
+use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::message::decode;
 
 use super::jobs::{Job, Order, Outcome, Report, State, to_bytes};
-use crate::backup::{BackupError, Progress};
+use crate::backup::{BackupError, Progress, TIMEOUT};
 
 const JOBS_PER_NODE: usize = 4;
 const ASK_INTERVAL: Duration = Duration::from_millis(15);
@@ -19,6 +20,7 @@ const SILENCE: Duration = Duration::from_secs(5);
 const STANDSTILL: Duration = Duration::from_secs(90);
 /// A longer step is taken for a pause of this process.
 const LONGEST_STEP: Duration = Duration::from_millis(500);
+const MUSTER_INTERVAL: Duration = Duration::from_millis(100);
 const FAREWELL: Duration = Duration::from_secs(1);
 
 /// The way to the nodes, with the operator's key.
@@ -46,6 +48,8 @@ pub struct Roster {
     pub leaders: Vec<Option<NodeId>>,
     /// The version of the view that has the operator's last order.
     pub ordered_at: u64,
+    /// Who votes in each group.
+    pub incumbents: Incumbents,
 }
 
 pub struct Crew<'a> {
@@ -94,17 +98,33 @@ impl<'a> Crew<'a> {
         }
     }
 
-    /// Call before each [`Crew::run`]. Returns [`Roster::ordered_at`].
-    pub fn muster(&mut self) -> u64 {
-        let Roster { nodes, leaders, ordered_at } = self.nodes.roster();
-        for (node, has_answered) in nodes {
+    /// Call before each [`Crew::run`].
+    pub fn muster(&mut self) -> Roster {
+        let roster = self.nodes.roster();
+        for &(node, has_answered) in &roster.nodes {
             let until = self.present_until.entry(node).or_insert(self.now + SILENCE);
             if !has_answered {
                 *until = Duration::ZERO;
             }
         }
-        self.leaders = leaders;
-        ordered_at
+        self.leaders.clone_from(&roster.leaders);
+        roster
+    }
+
+    /// The same, but waits until the roster shows every group's voters.
+    pub fn muster_groups(&mut self, homes: u32) -> Result<Roster, BackupError> {
+        let mut waited = Duration::ZERO;
+        loop {
+            let (began, roster) = (Instant::now(), self.muster());
+            let Some(group) = roster.incumbents.first_unknown(homes) else { return Ok(roster) };
+            if waited > TIMEOUT {
+                return Err(BackupError::Folder(format!(
+                    "{group} has had no leader for {TIMEOUT:?}, or most of its nodes do not answer this machine. See `holdfast status`"
+                )));
+            }
+            std::thread::sleep(MUSTER_INTERVAL);
+            waited += began.elapsed().min(SILENCE);
+        }
     }
 
     /// Returns the jobs' outcomes, in their order.
@@ -121,9 +141,7 @@ impl<'a> Crew<'a> {
             self.assign(&mut entries);
             if entries.iter().any(|it| it.assignment.is_some()) {
                 staffed_at = self.now;
-            } else if self.unable.len() == self.present_until.len()
-                || self.now > staffed_at + crate::backup::TIMEOUT
-            {
+            } else if self.unable.len() == self.present_until.len() || self.now > staffed_at + TIMEOUT {
                 return Err(self.give_up());
             }
             let jobs_of = |node| {

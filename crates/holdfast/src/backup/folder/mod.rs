@@ -10,6 +10,7 @@
 //! > laid over each other are exactly the space at that stamp.
 //!
 //! Such a pass ends the backup, and its list of parts becomes a [`Point`]. The next backup simply makes further passes.
+//! A pass adds to an earlier one only while no group [may have gone back](holdfast_wire::incumbents) since that began.
 //! `testing/model/src/backups.rs` shows that each rule is needed.
 
 mod crew;

@@ -1,6 +1,6 @@
 //! A point: one whole backup in a folder. Its file, `point-N`, names all the parts that it needs, and appears last.
 //!
-//! The file is [`MAGIC`], the [`FORMAT`] (4 bytes), a [`Manifest`] in postcard's encoding, and the XXH3 of all that (8).
+//! The file is [`MAGIC`], the [`FORMAT`] (4 bytes), a [`Manifest`] and any [`Addition`]s in postcard's encoding, and the XXH3 of all that (8).
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::SystemTime;
 
 use holdfast_wire::identity::TimelineId;
+use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::message::{decode, encode};
 use holdfast_wire::shelves::Shelves;
 use holdfast_wire::time::Time;
@@ -46,6 +47,15 @@ pub struct Manifest {
     pub space_bytes: u64,
     /// Each stripe's parts, oldest first.
     pub stripes: Vec<Vec<Part>>,
+    /// As of the end of its last pass. Release 0.4.0 recorded none, so nothing is added to its points.
+    #[serde(skip)]
+    pub incumbents: Incumbents,
+}
+
+/// What a restore can do without. So a release passes over those that it does not know, and 0.4.0 over all.
+#[derive(Serialize, Deserialize)]
+enum Addition {
+    Incumbents(Incumbents),
 }
 
 /// One backup of a folder.
@@ -111,7 +121,10 @@ impl Point {
                 path.display()
             )));
         };
-        let (manifest, _) = decode::<Manifest>(body).map_err(|_| damaged("is damaged"))?;
+        let (mut manifest, additions) = decode::<Manifest>(body).map_err(|_| damaged("is damaged"))?;
+        if let Ok((Addition::Incumbents(incumbents), _)) = decode(additions) {
+            manifest.incumbents = incumbents;
+        }
         let point = Point { folder, manifest, number, checksum };
         point.parts().try_for_each(|part| part.check_presence(&point.folder))?;
         Ok(point)
@@ -120,7 +133,7 @@ impl Point {
     /// Makes the shelf's backup a point, unless another has become that one meanwhile. The parts are on the disk already.
     pub(super) fn publish(folder: &Path, shelf: Shelf, manifest: Manifest) -> Result<Point, BackupError> {
         let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
-        encode(&manifest, &mut bytes);
+        encode(&(&manifest, Addition::Incumbents(manifest.incumbents.clone())), &mut bytes);
         let point = Point { folder: folder.into(), manifest, number: shelf.point, checksum: xxh3_64(&bytes) };
         bytes.extend(point.checksum.to_le_bytes());
         point.parts().try_for_each(|part| part.check_presence(folder))?;

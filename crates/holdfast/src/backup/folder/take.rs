@@ -77,13 +77,15 @@ fn make_passes(
     let mut base = last.as_ref().map(Point::number);
     let mut copy = last.map(|it| it.manifest);
     let mut limiter = Limiter::default();
-    let mut ordered_at = crew.muster();
+    let mut before = crew.muster_groups(layout.homes)?;
     for passes in 1.. {
         let (taken_at, began) = (SystemTime::now(), Instant::now());
         // While it is open, the homes keep what they can of that moment.
         let (_reader, Moment { stamp, timeline, .. }) = take_moment(space)?;
-        let lineage = Lineage { cluster_hash: space.cluster_hash(), timeline, ordered_at };
-        let earlier = copy.take().filter(|it| it.lineage == lineage && it.stamp < stamp);
+        let lineage = Lineage { cluster_hash: space.cluster_hash(), timeline, ordered_at: before.ordered_at };
+        let earlier = copy.take().filter(|it| {
+            it.lineage == lineage && it.stamp < stamp && before.incumbents.continues(&it.incumbents)
+        });
         base = base.filter(|_| earlier.is_some());
         let (since, mut stripes) = earlier
             .map_or((Time::ZERO, vec![Vec::new(); layout.homes as usize]), |it| (it.stamp, it.stripes));
@@ -92,9 +94,10 @@ fn make_passes(
         let outcomes = crew.run(jobs, progress)?;
         let took = began.elapsed();
 
-        // The pass may have waited for a home, and an order may have brought that back without commits that the earlier copy has.
-        ordered_at = crew.muster();
-        let mut is_valid = since == Time::ZERO || ordered_at == lineage.ordered_at;
+        // The pass may have waited for a home, which may have come back without commits that it or the earlier copy has.
+        let after = crew.muster_groups(layout.homes)?;
+        let mut is_valid = after.incumbents.continues(&before.incumbents)
+            && (since == Time::ZERO || after.ordered_at == before.ordered_at);
         let (mut is_exact, mut pass_bytes) = (true, 0);
         for (parts, outcome) in stripes.iter_mut().zip(outcomes) {
             let Outcome::Copied { part, is_exact: is_part_exact } = outcome else {
@@ -112,6 +115,7 @@ fn make_passes(
             founded_bytes: layout.space_bytes,
             space_bytes: space.len_bytes(),
             stripes,
+            incumbents: after.incumbents.clone(),
         };
         if is_valid && is_exact {
             let has_limited_writes = crew.write_bytes_per_s.is_some();
@@ -121,6 +125,7 @@ fn make_passes(
             return Ok(Taken { point, base, added_bytes, passes, has_limited_writes });
         }
         copy = Some(manifest).filter(|_| is_valid);
+        before = after;
         crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), took)?;
     }
     unreachable!("the passes are not counted out")
