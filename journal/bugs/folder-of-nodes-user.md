@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: `backup --to` fails if the nodes have their own user and the command runs as root.
-workaround: Run the command as the nodes' user.
-tests: [`folder-of-nodes-user`](../../testing/cases/cases/folder-of-nodes-user.py)
+status: fixed
 ---
-# folder-of-nodes-user: the parts' folder belongs to the command's user (open)
+# folder-of-nodes-user: root could not back up into a folder of the nodes' user
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** two models, which tested the operator's tools and the public reports of 0.4.0 from outside.
 
-**How it shows.** `backup --to` fails if the nodes have their own user and the command runs as root.
+**How it showed.** The nodes ran as their own user, as under the systemd unit, and could write to the folder. Every `backup --to` by root failed with "Permission denied".
 
-**Cause.** The command gives the new subfolder its parent's mode, but not its owner or group.
+**Cause.** The command gave its subfolder the folder's mode, and not its owner or group.
 
-**Why it is open.** No fix has been tried yet. One to try: give it those too, as far as that is allowed.
+**Fix.** It gives the subfolder and the point both, as far as it may. There is no cost.
+
+**Tests.** The case `folder-of-nodes-user`.

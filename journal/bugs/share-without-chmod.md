@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: `backup --to` fails on a share that refuses `chmod`.
-workaround: Use a single file.
-tests: [`share-without-chmod`](../../testing/cases/cases/share-without-chmod.py)
+status: fixed
 ---
-# share-without-chmod: a refused `chmod` is fatal (open)
+# share-without-chmod: no backup into a share that refuses `chmod`
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports on 0.4.0.
 
-**How it shows.** `backup --to` fails on a share that refuses `chmod`.
+**How it showed.** `backup --to` failed with a bare "Operation not permitted", and left a subfolder each time.
 
-**Cause.** `take` and `Point::publish` end at a failed change of mode.
+**Cause.** A failure to set a mode was fatal.
 
-**Why it is open.** No fix has been tried yet. One to try: go on without it.
+**Fix.** Files are created with their modes, and a later change of mode or owner may fail. Such a share decides by itself who may read it.
+
+**Tests.** The case `share-without-chmod`.

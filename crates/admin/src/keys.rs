@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_transport::Event;
+use holdfast_wire::disk::Members;
 use holdfast_wire::keys::{Cutoffs, Key, KeyId, KeyMessage, KeyReport, Revocations};
-use holdfast_wire::{Message, NodeId, Peer};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::surveyor::TIMEOUT;
-use crate::{SurveyError, Surveyor};
+use crate::{Survey, SurveyError, Surveyor};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node that answers may take to write a revocation to its disk.
@@ -20,6 +21,8 @@ pub struct KeySurvey {
     pub reports: BTreeMap<NodeId, KeyReport>,
     /// The other nodes, but for the removed ones.
     pub silent: Vec<NodeId>,
+    /// The latest that the nodes have shown.
+    root: Members,
 }
 
 impl KeySurvey {
@@ -40,6 +43,27 @@ impl KeySurvey {
         let behind = self.reports.iter().filter(|(_, report)| !report.saved.is_superset(ids));
         behind.map(|(&node, _)| node).chain(self.silent.iter().copied()).collect()
     }
+
+    /// Whether most of the root's voters have reported so. Each commit needs one of those, and no machine has them all.
+    pub fn holds_for_most_of_root(&self, holds: impl Fn(&KeyReport) -> bool) -> bool {
+        self.root.has_quorum(|node| self.reports.get(&node).is_some_and(&holds))
+    }
+
+    /// Whether these revocations are done: most of the root has them on its disks.
+    pub fn has_withdrawn(&self, ids: &BTreeSet<KeyId>) -> bool {
+        self.holds_for_most_of_root(|report| report.saved.is_superset(ids))
+    }
+}
+
+/// The view does not tell voters from learners, and after a power loss there is none.
+fn latest_root(survey: &Survey) -> Members {
+    let replicas =
+        survey.statuses().flat_map(|status| &status.replicas).filter(|it| it.group == GroupId::Root);
+    let root = &survey.view.root;
+    match replicas.map(|it| &it.members).filter(|it| !it.voters.is_empty()).max_by_key(|it| it.changed_at) {
+        Some(members) if members.changed_at >= root.changed_at => members.clone(),
+        _ => Members { voters: root.members.clone(), ..Members::default() },
+    }
 }
 
 impl Surveyor {
@@ -50,7 +74,7 @@ impl Surveyor {
 
     /// Fails only if no node answers.
     pub fn survey_keys(&mut self) -> Result<KeySurvey, SurveyError> {
-        self.tell_and_ask(None)
+        self.tell_and_ask(&[])
     }
 
     /// Has every node and program read its file again. Returns once `is_done`, or when nothing has changed for `patience`.
@@ -62,7 +86,7 @@ impl Surveyor {
         let mut seen: Vec<BTreeSet<Key>> = Vec::new();
         let mut changed_at = Instant::now();
         loop {
-            let survey = self.tell_and_ask(Some(KeyMessage::Reload { renews: false }))?;
+            let survey = self.tell_and_ask(&[KeyMessage::Reload { renews: false }])?;
             let keys = BTreeSet::from_iter(survey.in_use().into_keys());
             if !seen.contains(&keys) {
                 seen.push(keys);
@@ -77,10 +101,26 @@ impl Surveyor {
 
     /// Revokes keys, or retires authorities. Returns once each node that answers has that on its disk, or has had ample time.
     pub fn revoke(&mut self, ids: &BTreeSet<KeyId>) -> Result<KeySurvey, SurveyError> {
+        self.withdraw(None, ids)
+    }
+
+    /// Bars the keys that these nodes were granted before these times, and revokes `receipt`, which must be nobody's key.
+    ///
+    /// A report lists no cutoffs. But a node hears of them before the receipt, and saves both in one file.
+    pub fn cut_off(&mut self, cutoffs: Cutoffs, receipt: KeyId) -> Result<KeySurvey, SurveyError> {
+        self.withdraw(Some(cutoffs), &[receipt].into())
+    }
+
+    fn withdraw(
+        &mut self,
+        cutoffs: Option<Cutoffs>,
+        ids: &BTreeSet<KeyId>,
+    ) -> Result<KeySurvey, SurveyError> {
         let began = Instant::now();
-        let revocations = Revocations { ids: ids.clone(), ..Revocations::default() };
+        let revoked = KeyMessage::Revoked(Revocations { ids: ids.clone(), ..Revocations::default() });
+        let news = Vec::from_iter(cutoffs.map(KeyMessage::Cutoffs).into_iter().chain([revoked]));
         loop {
-            let survey = self.tell_and_ask(Some(KeyMessage::Revoked(revocations.clone())))?;
+            let survey = self.tell_and_ask(&news)?;
             if survey.lacking(ids) == survey.silent || began.elapsed() >= SAVE_TIMEOUT {
                 return Ok(survey);
             }
@@ -88,12 +128,7 @@ impl Surveyor {
         }
     }
 
-    /// Bars the keys that these nodes were granted before these times. Each node that reports has done so.
-    pub fn cut_off(&mut self, cutoffs: Cutoffs) -> Result<KeySurvey, SurveyError> {
-        self.tell_and_ask(Some(KeyMessage::Cutoffs(cutoffs)))
-    }
-
-    fn tell_and_ask(&mut self, news: Option<KeyMessage>) -> Result<KeySurvey, SurveyError> {
+    fn tell_and_ask(&mut self, news: &[KeyMessage]) -> Result<KeySurvey, SurveyError> {
         let survey = self.reach()?;
         let mut awaited = BTreeSet::from_iter(survey.statuses().map(|status| status.node));
         let mut reports: BTreeMap<NodeId, KeyReport> = BTreeMap::new();
@@ -101,7 +136,7 @@ impl Surveyor {
         while !awaited.is_empty() && Instant::now() < deadline {
             if Instant::now() >= ask_at {
                 ask_at = Instant::now() + ASK_INTERVAL;
-                for message in news.clone().into_iter().chain([KeyMessage::Ask]) {
+                for message in news.iter().cloned().chain([KeyMessage::Ask]) {
                     let message = Message::Keys(Box::new(message));
                     awaited.iter().for_each(|&node| self.endpoint.send(Peer::Node(node), &message));
                 }
@@ -117,6 +152,6 @@ impl Surveyor {
             });
         }
         let silent = survey.view.node_ids().filter(|node| !reports.contains_key(node)).collect();
-        Ok(KeySurvey { reports, silent })
+        Ok(KeySurvey { reports, silent, root: latest_root(&survey) })
     }
 }

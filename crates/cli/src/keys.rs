@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use holdfast_admin::{KeySurvey, Surveyor};
+use anyhow::{Context, ensure};
+use holdfast_admin::{KeySurvey, SurveyError, Surveyor};
 use holdfast_transport::{ClusterFile, Endpoint};
 use holdfast_wire::keys::{Cutoff, Cutoffs, Key, KeyId};
 use holdfast_wire::{NodeId, Role};
@@ -16,7 +16,9 @@ use crate::options::ClusterOption;
 const REVOKE_PATIENCE: Duration = Duration::from_secs(1);
 /// The same for a rotation, which is in no hurry, and gives up then.
 const ROTATE_PATIENCE: Duration = Duration::from_secs(5);
-const CUTOFF_ATTEMPTS: u32 = 10;
+/// It outlasts a node's restart.
+const INSISTENCE: Duration = Duration::from_secs(20);
+const INSIST_INTERVAL: Duration = Duration::from_millis(250);
 
 /// List the keys that nodes and attached programs are using
 #[derive(clap::Args)]
@@ -108,12 +110,12 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
     crate::print(&format!("Revoked {}.\n", Vec::from_iter(ids.iter().map(KeyId::to_string)).join(", ")))
 }
 
-/// Succeeds once most nodes have it on their disks.
-pub fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Result<()> {
+/// Succeeds once most of the root, and most of all nodes, have it on their disks.
+fn withdraw(surveyor: &mut Surveyor, ids: &BTreeSet<KeyId>) -> anyhow::Result<()> {
     let survey = surveyor.revoke(ids)?;
     let lacking = survey.lacking(ids);
     ensure!(
-        2 * lacking.len() < survey.reports.len() + survey.silent.len(),
+        survey.has_withdrawn(ids) && 2 * lacking.len() < survey.reports.len() + survey.silent.len(),
         "nodes {lacking:?} have not confirmed it, so it may not hold everywhere. Run this again when they are back"
     );
     if !lacking.is_empty() {
@@ -131,15 +133,27 @@ pub fn cut_off_former_keys(file: &ClusterFile, nodes: &[NodeId], ordered_at: u64
         |&node: &NodeId| (node, Cutoff { since: ordered_at, spared: Endpoint::granted_key_at(file, node) });
     let cutoffs = Cutoffs::from_iter(nodes.iter().map(cutoff));
     let mut surveyor = surveyor(file)?;
-    // One node is enough, since it tells its peers at once.
-    for _ in 0..CUTOFF_ATTEMPTS {
-        if !surveyor.cut_off(cutoffs.clone())?.reports.is_empty() {
-            return Ok(());
+    let receipt = KeyId(holdfast_transport::unique_number());
+    ensure!(
+        insist(&[receipt].into(), || surveyor.cut_off(cutoffs.clone(), receipt))?,
+        "nothing was ordered, since most of the root has not confirmed that the former keys of {nodes:?} stay barred. Run this again"
+    );
+    Ok(())
+}
+
+/// For a step of a longer command: repeats `withdraw` for a while, until most of the root has saved the `ids`. Returns whether it has.
+pub fn insist(
+    ids: &BTreeSet<KeyId>,
+    mut withdraw: impl FnMut() -> Result<KeySurvey, SurveyError>,
+) -> Result<bool, SurveyError> {
+    let began = Instant::now();
+    while !withdraw()?.has_withdrawn(ids) {
+        if began.elapsed() >= INSISTENCE {
+            return Ok(false);
         }
+        std::thread::sleep(INSIST_INTERVAL);
     }
-    bail!(
-        "nothing was ordered, since no node has confirmed that the former keys of {nodes:?} stay barred. Run this again"
-    )
+    Ok(true)
 }
 
 pub fn rotate(args: RotateArgs) -> anyhow::Result<()> {
@@ -185,6 +199,10 @@ fn retire_old_keys(file: &ClusterFile, force: bool) -> anyhow::Result<()> {
     ensure!(
         2 * renewed > survey.reports.len() + survey.silent.len(),
         "nothing was retired, since that would stop the cluster: only {renewed} of its nodes run with a file that this one's new secret has granted"
+    );
+    ensure!(
+        survey.holds_for_most_of_root(|report| !is_old(&report.own)),
+        "nothing was retired, since that would stop the cluster: most of the root's nodes do not answer, or have no file that this one's new secret has granted"
     );
     ensure!(
         force || is_unused(&survey),

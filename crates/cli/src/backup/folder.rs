@@ -131,7 +131,9 @@ pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
     let grant = granted.to_text()?.into_bytes();
     restore.write(&turn, &mut workers, grant, &meter("restored")).context(UNFINISHED)?;
     // The nodes do this by themselves if the restore ends any earlier.
-    workers.0.revoke(&granted.keys().iter().map(|key| key.id).collect()).context(UNFINISHED)?;
+    let ids = granted.keys().iter().map(|key| key.id).collect();
+    let is_revoked = crate::keys::insist(&ids, || workers.0.revoke(&ids)).context(UNFINISHED)?;
+    ensure!(is_revoked, "{UNFINISHED}: most of the root has not saved the revocation of the workers' key");
     open(&mut operator, &turn).context(UNFINISHED)?;
     crate::print(&format!(
         "Restored point {number} of {from} in {:.1?}: {}.\n",

@@ -55,16 +55,12 @@ pub fn revoke(surveyor: &mut Surveyor, files: &[PathBuf]) -> anyhow::Result<usiz
         ids.extend(ClusterFile::load(path)?.keys().iter().map(|key| key.id));
     }
     let survey = surveyor.revoke(&ids)?;
-    let root = surveyor.survey_some(|node| survey.reports.contains_key(&node)).view.root.members;
-    let is_majority = |count: usize| 2 * count > root.len();
-    let told = root.iter().filter(|node| survey.reports.contains_key(node));
     ensure!(
-        is_majority(told.count()),
+        survey.holds_for_most_of_root(|_| true),
         "cannot shut an earlier copy out, since nodes {:?} do not answer",
         survey.silent
     );
-    let lacking = survey.lacking(&ids);
-    if is_majority(root.iter().filter(|node| !lacking.contains(node)).count()) {
+    if survey.has_withdrawn(&ids) {
         for path in files {
             let _ = fs::remove_file(super::witness::report_path(path));
             let _ = fs::remove_file(path);

@@ -1,11 +1,13 @@
 //! Revoking and rotating keys while a load runs.
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::mpsc::TryRecvError;
 use std::time::Duration;
 
 use holdfast::{Error, Space};
 use holdfast_admin::{Answer, Surveyor};
+use holdfast_testbed::Cluster;
 use holdfast_transport::{ClusterFile, Endpoint, Event, Refusal};
 use holdfast_wire::Message;
 use holdfast_wire::keys::Revocations;
@@ -14,7 +16,7 @@ use holdfast_wire::view::ViewUpdate;
 
 use super::{Granted, assert_denied};
 use crate::load::{audit, under_load};
-use crate::{assert_contains, count, eventually, fails};
+use crate::{assert_contains, count, eventually, fails, succeeds};
 
 /// A wait of this length would outlast the test, so a refusal that comes at all has come before the timeout.
 const AN_HOUR: Duration = Duration::from_secs(3600);
@@ -316,4 +318,54 @@ fn a_revocation_outlasts_its_loss_from_every_directory() {
         granted.start_node(node);
         assert_refused_by(&leaked, node);
     }
+}
+
+/// They could be running behind a cut, where they would go on committing for the key.
+#[test]
+fn no_key_counts_as_withdrawn_while_most_of_the_root_is_out_of_reach() {
+    let mut granted = Granted::start(7, 1);
+    let revoke = format!("revoke {}", granted.grant("program", "leaked"));
+    granted.run("rotate");
+    (0..7).for_each(|node| drop(granted.grant_node(node)));
+    let root = granted.cluster.status().root.replicas;
+    let most = &root[..root.len() / 2 + 1];
+    most.iter().for_each(|node| drop(granted.nodes.remove(node)));
+    granted.refuses(&revoke, "have not confirmed it");
+    granted.refuses("rotate --finish --force", "nothing was retired");
+    granted.start_node(most[0]);
+    eventually("it answers", || matches!(answer_to(&granted.file("cluster"), most[0]), Answer::Status(_)));
+    granted.run(&revoke);
+}
+
+#[test]
+fn a_removed_node_is_added_again_only_once_most_of_the_root_has_saved_the_bar_on_its_old_keys() {
+    let mut granted = Granted::start(4, 1);
+    let add = format!("add --nodes {} --no-wait", granted.file("node3").nodes()[3].address);
+    granted.run("remove --id 3");
+    granted.nodes.remove(&3);
+    let obstacles = [0, 1].map(|node| obstruct_revocations(&granted.cluster, node));
+    granted.refuses(&add, "stay barred");
+    fs::remove_dir(&obstacles[0]).unwrap();
+    granted.run(&add);
+}
+
+#[test]
+fn a_restore_opens_its_cluster_only_once_most_of_the_root_has_saved_its_workers_revocation() {
+    let (source, target) = (Cluster::start(1, 1), Cluster::start(3, 1));
+    count(&crate::attach(source.folder()), 7);
+    succeeds(source.folder(), crate::backup_folders::BACK_UP);
+    let restore = crate::backup::restore_words(&source.folder().join("saved"));
+    let obstacles = [0, 1].map(|node| obstruct_revocations(&target, node));
+    fails(target.folder(), &restore, "has not saved the revocation");
+    assert!(target.status().restoring);
+    fs::remove_dir(&obstacles[0]).unwrap();
+    succeeds(target.folder(), &restore);
+    assert_eq!(count(&crate::attach(target.folder()), 0), 7);
+}
+
+/// The node cannot save a revocation until the returned folder is removed.
+fn obstruct_revocations(cluster: &Cluster, node: u32) -> PathBuf {
+    let draft = cluster.dir(node).join("revoked.new");
+    eventually("the node is not writing it", || fs::create_dir(&draft).is_ok());
+    draft
 }

@@ -13,6 +13,7 @@
 //! A pass adds to an earlier one only while no group [may have gone back](holdfast_wire::incumbents) since that began.
 //! `testing/model/src/backups.rs` shows that each rule is needed.
 
+mod access;
 mod crew;
 mod jobs;
 mod part;

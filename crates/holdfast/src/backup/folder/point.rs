@@ -139,8 +139,7 @@ impl Point {
         point.parts().try_for_each(|part| part.check_presence(folder))?;
         let mut draft = tempfile::NamedTempFile::new_in(shelf.path(folder))?;
         draft.write_all(&bytes)?;
-        // As open as the parts are.
-        draft.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        super::access::open_up_point(draft.as_file(), folder)?;
         draft.as_file().sync_all()?;
         File::open(folder)?.sync_all()?;
         match draft.persist_noclobber(path_of(folder, shelf.point)).map_err(io::Error::from) {

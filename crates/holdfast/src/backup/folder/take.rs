@@ -8,6 +8,7 @@ use std::time::{Instant, SystemTime};
 use holdfast_client::Moment;
 use holdfast_wire::time::Time;
 
+use super::access;
 use super::crew::{Crew, Nodes};
 use super::jobs::{Job, Outcome, Pass, Task};
 use super::part::{Shelf, naming};
@@ -50,13 +51,11 @@ pub fn take(
         last => last?,
     };
     // Workers make no folders. So one that sees something else at this path says so.
-    let path = shelf.path(&folder);
-    fs::create_dir(&path).map_err(naming(&path))?;
-    fs::set_permissions(&path, folder.metadata()?.permissions())?;
+    access::create_shelf(&folder, shelf)?;
     let taken = make_passes(space, Crew::new(nodes, &folder), (&folder, shelf), last, progress);
     // On a network file system, the point may be there in spite of an error.
     if taken.is_err() && Point::numbers(&folder).is_ok_and(|it| !it.contains(&shelf.point)) {
-        _ = fs::remove_dir_all(path);
+        _ = fs::remove_dir_all(shelf.path(&folder));
     }
     let taken = taken?;
     File::open(&folder)?.sync_all()?;

@@ -201,7 +201,7 @@ impl Site {
     fn copy(&self, job: &Job, pass: Pass, board: &Board) -> Result<Outcome, BackupError> {
         let part = Part::new(pass.shelf, job.stripe);
         let path = part.path(&self.folder);
-        let file = File::create_new(&path).map_err(naming(&path))?;
+        let file = super::access::create_part(&self.folder, &part)?;
         let space = self.space()?;
         let copied = thread::scope(|scope| {
             let (fetched, unwritten) = sync_channel::<Vec<Changes>>(MAX_ROUNDS_UNWRITTEN);
