@@ -68,6 +68,6 @@ So the one process that was the limit now does a twentieth of the work, or a ten
 
 ## Not done
 - A restore does not give a stripe to the machine that holds its parts, since it cannot tell which that is.
-- No command deletes old points, or merges a chain's parts. A restore's worker holds 256 KiB for each part of its stripe.
+- No command deletes old points, or merges a chain's parts. A chain [ends at 64 parts](../bugs/long-chain-swells-worker.md) instead.
 - A job whose worker dies starts its stripe again, and a restore that is cut short starts from the beginning.
 - The seeded storms of the simulator still drive only the single file's copier. Stripes have a staged test with seeds of its own.

@@ -86,7 +86,7 @@ pub fn backup(cluster: &ClusterOption, to: &Path) -> anyhow::Result<()> {
     ensure!(to.is_dir() || !to.exists(), "{name} is not a folder. For a single file, use --out");
     let space = attach(cluster)?;
     let (mut workers, began) = (Workers::reach(&file)?, Instant::now());
-    let taken = folder::take(&space, &mut workers, to, &meter("copied"));
+    let taken = folder::take(&space, &mut workers, to, [&meter("checked"), &meter("copied")]);
     let Taken { point, base, added_bytes, passes, has_limited_writes } =
         taken.with_context(|| format!("cannot back up into {name}"))?;
     let what = base.map_or("a whole copy".into(), |base| format!("the changes since point {base}"));

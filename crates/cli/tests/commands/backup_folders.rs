@@ -142,6 +142,33 @@ fn a_damaged_or_missing_file_is_refused_by_name_before_anything_is_written() {
 }
 
 #[test]
+fn a_backup_does_not_add_to_a_part_in_which_a_bit_has_flipped() {
+    let cluster = Cluster::start(1, 2);
+    let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));
+    fill(&attach(folder), 2);
+    (0..2).for_each(|_| _ = succeeds(folder, BACK_UP));
+    let part = parts_in(&saved).pop().unwrap();
+    let mut bytes = fs::read(&part).unwrap();
+    bytes[MIB / 2] ^= 1;
+    fs::write(&part, bytes).unwrap();
+    let (said, warned) = exits(0, folder, BACK_UP);
+    succeeds(folder, "restore --from saved --check");
+    assert_contains(&said, "a whole copy");
+    assert_contains(&warned, part.file_name().unwrap().to_str().unwrap());
+}
+
+#[test]
+fn a_stripe_of_64_parts_is_copied_whole() {
+    let cluster = Cluster::start(1, 1);
+    let (folder, space) = (cluster.folder(), attach(cluster.folder()));
+    let whole = (1..=66).filter(|_| {
+        count(&space, 1);
+        succeeds(folder, BACK_UP).contains("a whole copy")
+    });
+    assert_eq!(Vec::from_iter(whole), [1, 65]);
+}
+
+#[test]
 fn kills_during_a_backup_and_a_restore_lose_nothing() {
     const MIBS: usize = 128;
     let mut source = Cluster::start(3, 3);
@@ -249,7 +276,7 @@ fn no_program_outruns_a_backup_into_a_folder() {
         scope.spawn(rewrite);
         let_it_rewrite(None);
         let reader = holdfast::backup::attach(cluster.cluster_file()).unwrap();
-        let take = || holdfast::backup::folder::take(&reader, &mut nodes, &saved, &|_, _| {});
+        let take = || holdfast::backup::folder::take(&reader, &mut nodes, &saved, [&|_, _| {}; 2]);
         let taken = std::panic::catch_unwind(std::panic::AssertUnwindSafe(take));
         stop.store(true, Ordering::Relaxed);
         taken.unwrap().unwrap()
@@ -338,7 +365,7 @@ pub fn back_up_after(folder: &Path, event: impl FnOnce()) -> Taken {
     let file = folder.join("cluster.toml");
     let mut nodes = Preceded(Surveyor::new(&ClusterFile::load(&file).unwrap()).unwrap(), Some(event));
     let reader = holdfast::backup::attach(&file).unwrap();
-    holdfast::backup::folder::take(&reader, &mut nodes, &folder.join("saved"), &|_, _| {}).unwrap()
+    holdfast::backup::folder::take(&reader, &mut nodes, &folder.join("saved"), [&|_, _| {}; 2]).unwrap()
 }
 
 /// A backup waits for a home that is down, and the order that brings the home back may lose commits that the last point has.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use holdfast_client::{Changes, Copied, Copier, Mode, Moment};
 use holdfast_sim::world::{Death, World};
-use holdfast_sim::{SECOND, Setup};
+use holdfast_sim::{SECOND, Setup, load};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::note::Note;
@@ -104,6 +104,7 @@ impl Scene {
         let since = base.as_ref().map_or(Time::ZERO, |it| it.moment.stamp);
         let mut words = base.map(|it| it.words).unwrap_or_default();
         let (moment, words) = self.world.perform(worker, async move |program| {
+            load::join(&program).await;
             let mut attempt = program.begin(Mode::ReadOnly);
             let mut copier = Copier::new(PAGE_BYTES, &Default::default()).of_stripe(stripe, since);
             while let Copied::Some(changes) = copier.advance(&mut attempt).await.unwrap() {

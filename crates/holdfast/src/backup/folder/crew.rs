@@ -175,6 +175,12 @@ impl<'a> Crew<'a> {
         Ok(entries.into_iter().filter_map(|it| it.outcome).collect())
     }
 
+    /// Tells the user why. The nodes may do better with other jobs.
+    pub fn start_over(&mut self, why: &str) {
+        self.nodes.warn(why);
+        self.unable.clear();
+    }
+
     fn is_available(&self, node: NodeId) -> bool {
         self.present_until.get(&node).is_some_and(|&until| self.now < until)
             && !self.unable.contains_key(&node)

@@ -23,7 +23,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::backup::BackupError;
 
 const RECORD_BYTES: usize = 256 << 10;
-const MAX_BODY_BYTES: usize = RECORD_BYTES + 16 + PAGE_BYTES;
+const MAX_BODY_BYTES: usize = RECORD_BYTES + MAX_ENTRY_BYTES;
+/// A page's number, its mask and all its lines.
+const MAX_ENTRY_BYTES: usize = 16 + PAGE_BYTES;
+/// A stripe with so many is copied whole. Up to that, a merge holds a whole record of each.
+pub const MOST_PARTS: usize = 64;
 const LISTED_RUN_BYTES: usize = 10;
 
 pub type Page = [u8; PAGE_BYTES];
@@ -218,14 +222,32 @@ struct Reader {
     path: PathBuf,
     id: u64,
     ahead: Range<u64>,
+    /// Of the present record, from `skipped` on. Unless it `is_cut`, that is all the rest.
     body: Vec<u8>,
+    skipped: usize,
+    is_cut: bool,
+    /// Where that record begins.
+    at: u64,
     /// How much of the body has been taken.
     used: usize,
+    /// A merge keeps no more of a record than this, and reads it again for the rest.
+    share_bytes: usize,
 }
 
 impl Reader {
     fn new(folder: &Path, part: &Part, ahead: Range<u64>) -> Reader {
-        Reader { path: part.path(folder), id: part.id, ahead, body: Vec::new(), used: 0 }
+        let (path, at) = (part.path(folder), ahead.start);
+        Reader {
+            path,
+            id: part.id,
+            ahead,
+            body: Vec::new(),
+            skipped: 0,
+            is_cut: false,
+            at,
+            used: 0,
+            share_bytes: MAX_BODY_BYTES,
+        }
     }
 
     fn damaged(&self) -> BackupError {
@@ -255,20 +277,39 @@ impl Reader {
         }
         body.truncate(len);
         self.ahead.start += 4 + len as u64 + 8;
-        (self.body, self.used) = (body, 0);
+        (self.body, self.at, self.used) = (body, at, 0);
         Ok(true)
+    }
+
+    /// Keeps its share of the record that it has just read, from this byte on.
+    fn keep_from(&mut self, from: usize) -> Result<(), BackupError> {
+        let rest = self.body.get(from..).ok_or_else(|| self.damaged())?;
+        (self.skipped, self.is_cut) = (from, rest.len() > self.share_bytes);
+        if from > 0 || self.share_bytes < MAX_BODY_BYTES {
+            self.body = rest[..rest.len().min(self.share_bytes)].to_vec();
+        }
+        Ok(())
     }
 
     /// The next page's lines, which stay to be taken.
     fn peek(&mut self) -> Result<Option<Lines>, BackupError> {
-        if self.used == self.body.len() && !self.next_record()? {
-            return Ok(None);
+        if self.is_cut && self.body.len() - self.used < MAX_ENTRY_BYTES {
+            let from = self.skipped + self.used;
+            self.ahead.start = self.at;
+            self.next_record()?;
+            self.keep_from(from)?;
+        } else if self.used == self.body.len() {
+            if !self.next_record()? {
+                return Ok(None);
+            }
+            self.keep_from(0)?;
         }
         let (&[page, mask, ..], _) = self.body[self.used..].as_chunks() else { return Err(self.damaged()) };
         Ok(Some(Lines { page: u64::from_le_bytes(page), mask: u64::from_le_bytes(mask) }))
     }
 
-    fn lay_over(&mut self, page: &mut Page) -> Result<(), BackupError> {
+    /// Returns how many bytes it has taken.
+    fn lay_over(&mut self, page: &mut Page) -> Result<usize, BackupError> {
         let lines = self.peek()?.expect("a page was seen");
         let end = self.used + 16 + lines.len_bytes();
         let mut bytes = self.body.get(self.used + 16..end).ok_or_else(|| self.damaged())?;
@@ -280,7 +321,7 @@ impl Reader {
                 .copy_from_slice(bytes.split_off(..extent.bytes().len()).expect("each line has its bytes"));
         }
         self.used = end;
-        Ok(())
+        Ok(16 + lines.len_bytes())
     }
 }
 
@@ -292,7 +333,11 @@ pub fn merge(
     section: impl Fn(&Part) -> Range<u64>,
     mut take: impl FnMut(PageNo, &Page, u64) -> Result<(), BackupError>,
 ) -> Result<(), BackupError> {
-    let mut readers = Vec::from_iter(parts.iter().map(|part| Reader::new(folder, part, section(part))));
+    // Release 0.4.0 did not bound a chain.
+    let share_bytes =
+        (MAX_BODY_BYTES * MOST_PARTS / parts.len().max(1)).clamp(MAX_ENTRY_BYTES, MAX_BODY_BYTES);
+    let reader = |part| Reader { share_bytes, ..Reader::new(folder, part, section(part)) };
+    let mut readers = Vec::from_iter(parts.iter().map(reader));
     let mut next = BinaryHeap::new();
     for (nth, reader) in readers.iter_mut().enumerate() {
         next.extend(reader.peek()?.map(|lines| Reverse((lines.page, nth))));
@@ -300,9 +345,7 @@ pub fn merge(
     let (mut page, mut read_bytes) = ([0; PAGE_BYTES], 0);
     while let Some(Reverse((number, nth))) = next.pop() {
         let reader = &mut readers[nth];
-        let used = reader.used;
-        reader.lay_over(&mut page)?;
-        read_bytes += (reader.used - used) as u64;
+        read_bytes += reader.lay_over(&mut page)? as u64;
         next.extend(reader.peek()?.map(|lines| Reverse((lines.page, nth))));
         if next.peek().is_none_or(|Reverse((later, _))| *later != number) && page != [0; PAGE_BYTES] {
             take(number, &page, read_bytes)?;
@@ -354,6 +397,24 @@ mod tests {
         let mut listed = Vec::new();
         parts[0].list(folder.path(), |pages| listed.extend(pages)).unwrap();
         assert_eq!(listed, [1, 2, 3, OF_BOOKS]);
+    }
+
+    #[test]
+    fn a_reader_with_a_small_share_yields_every_page_and_holds_no_more() {
+        let folder = tempfile::tempdir().unwrap();
+        let pages = Vec::from_iter((0..400).map(|page| (page, u64::MAX >> (page * 7 % 64), page as u8 | 1)));
+        let part = write(folder.path(), &pages);
+        for share_bytes in [MAX_ENTRY_BYTES, MAX_ENTRY_BYTES + 1, 50_000, MAX_BODY_BYTES - 1] {
+            let mut reader = Reader { share_bytes, ..Reader::new(folder.path(), &part, 0..part.list_at) };
+            for &(page, mask, byte) in &pages {
+                assert_eq!(reader.peek().unwrap(), Some(Lines { page, mask }));
+                let mut bytes = [0; PAGE_BYTES];
+                reader.lay_over(&mut bytes).unwrap();
+                assert_eq!(bytes.iter().filter(|&&it| it == byte).count(), Lines { page, mask }.len_bytes());
+                assert!(reader.body.capacity() <= share_bytes);
+            }
+            assert_eq!(reader.peek().unwrap(), None);
+        }
     }
 
     #[test]

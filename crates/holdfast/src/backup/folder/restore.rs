@@ -51,7 +51,7 @@ impl Point {
         Ok(Restore { point: self, books: Some(books.fit_grown(layout, space_bytes)?) })
     }
 
-    fn jobs(&self, task: Task) -> impl Iterator<Item = Job> {
+    pub(super) fn jobs(&self, task: Task) -> impl Iterator<Item = Job> {
         let stripes = (0..).zip(&self.manifest.stripes).filter(|(_, parts)| !parts.is_empty());
         stripes.map(move |(stripe, parts)| Job { stripe, parts: parts.clone(), task })
     }

@@ -9,9 +9,9 @@ use holdfast_client::Moment;
 use holdfast_wire::time::Time;
 
 use super::access;
-use super::crew::{Crew, Nodes};
+use super::crew::{Crew, Nodes, Roster};
 use super::jobs::{Job, Outcome, Pass, Task};
-use super::part::{Shelf, naming};
+use super::part::{MOST_PARTS, Shelf, naming};
 use super::point::{self, Lineage, Manifest, Point};
 use super::worker::take_moment;
 use crate::Space;
@@ -32,13 +32,14 @@ pub struct Taken {
     pub has_limited_writes: bool,
 }
 
-/// Adds a point to the folder, which is made if it is missing. The point holds every commit that returned before the call. Progress
-/// starts again with each pass.
+/// Adds a point to the folder, which is made if it is missing. The point holds every commit that returned before the call.
+///
+/// The first progress is that of checking the parts that it adds to. The second is that of copying, and starts again with each pass.
 pub fn take(
     space: &Space,
     nodes: &mut dyn Nodes,
     folder: &Path,
-    progress: Progress<'_>,
+    [checked, copied]: [Progress<'_>; 2],
 ) -> Result<Taken, BackupError> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(naming(folder))?;
     let folder = folder.canonicalize()?;
@@ -52,7 +53,9 @@ pub fn take(
     };
     // Workers make no folders. So one that sees something else at this path says so.
     access::create_shelf(&folder, shelf)?;
-    let taken = make_passes(space, Crew::new(nodes, &folder), (&folder, shelf), last, progress);
+    let mut crew = Crew::new(nodes, &folder);
+    let taken = choose_base(space, &mut crew, last, checked)
+        .and_then(|base| make_passes(space, crew, (&folder, shelf), base, copied));
     // On a network file system, the point may be there in spite of an error.
     if taken.is_err() && Point::numbers(&folder).is_ok_and(|it| !it.contains(&shelf.point)) {
         _ = fs::remove_dir_all(shelf.path(&folder));
@@ -63,6 +66,28 @@ pub fn take(
     _ = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
     _ = taken.point.sweep(shelf);
     Ok(taken)
+}
+
+/// The last point, if another may be added to it and all its parts are whole.
+fn choose_base(
+    space: &Space,
+    crew: &mut Crew,
+    last: Option<Point>,
+    progress: Progress<'_>,
+) -> Result<Option<Point>, BackupError> {
+    let is_short = |point: &Point| point.manifest.stripes.iter().all(|parts| parts.len() < MOST_PARTS);
+    let Some(last) = last.filter(is_short) else { return Ok(None) };
+    // The first pass decides. This only spares the reading.
+    let Roster { ordered_at, incumbents, .. } = crew.muster_groups(space.0.layout.homes)?;
+    if ordered_at != last.manifest.lineage.ordered_at || !incumbents.continues(&last.manifest.incumbents) {
+        return Ok(None);
+    }
+    let Err(error) = crew.run(last.jobs(Task::Check), progress) else { return Ok(Some(last)) };
+    crew.start_over(&format!(
+        "Copying everything, since point {} cannot be restored: {error}",
+        last.number()
+    ));
+    Ok(None)
 }
 
 fn make_passes(
