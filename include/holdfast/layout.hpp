@@ -121,6 +121,14 @@ class LayoutWriter {
     return named(name) + kind("opaque") + R"(,"holds":)" + list(indices_of(detail::Types<Held...>{}));
   }
 
+  // The same for a class that may hold those types in place, where their alignments say where they lie.
+  template <class... Held>
+  LayoutText opaque_with_alignments(const LayoutText &name, detail::Types<Held...> held = {}) {
+    LayoutText alignments;
+    (alignments.append(alignments.empty() ? "" : " ").append(detail::decimal(detail::align_of<BytesOf<Held>>)), ...);
+    return key("alignments", alignments) + opaque(name, held);
+  }
+
   template <class T>
   LayoutText fields() {
     constexpr auto is_reference = detail::as_array(decltype(detail::references_among_fields<T>()){});
@@ -132,6 +140,9 @@ class LayoutWriter {
   }
 
  private:
+  template <class T>
+  using BytesOf = std::conditional_t<std::is_reference_v<T>, void *, std::remove_cv_t<T>>;
+
   // What an entry has whatever its kind.
   struct Measures {
     std::size_t size, align;
@@ -141,7 +152,7 @@ class LayoutWriter {
   template <class Qualified>
   LayoutText index_of() {
     using T = std::remove_cv_t<Qualified>;
-    using Bytes = std::conditional_t<std::is_reference_v<T>, void *, T>;
+    using Bytes = BytesOf<T>;
     Measures measures{detail::size_of<Bytes>, detail::align_of<Bytes>, detail::tag_of<T>};
     if constexpr (detail::is_of_standard_library<Bytes>) measures.tag = detail::hash_of(detail::Deciding<T>{});
     return index_of(&identity<T>, Describe<T>::in, measures);
@@ -206,7 +217,7 @@ class LayoutWriter {
 // `template <> struct holdfast::Describe<lib::Matrix> : holdfast::Opaque<lib::Matrix, double> {};`
 template <class T, class... Held>
 struct Opaque {
-  static LayoutText in(LayoutWriter &layout) { return layout.opaque<Held...>(detail::short_name(detail::full_name<T>())); }
+  static LayoutText in(LayoutWriter &layout) { return layout.opaque_with_alignments<Held...>(detail::short_name(detail::full_name<T>())); }
 };
 
 namespace detail {
@@ -315,6 +326,10 @@ struct Describe<std::unique_ptr<T>> : Describe<std::remove_extent_t<T> *> {};
 template <class T, std::size_t Count>
 struct Describe<std::array<T, Count>> {
   static LayoutText in(LayoutWriter &layout) { return Count == 0 ? layout.opaque<>("std::array") : layout.array<T>(Count); }
+};
+template <class... Parts>
+struct Describe<std::tuple<Parts...>> {
+  static LayoutText in(LayoutWriter &layout) { return layout.opaque_with_alignments<Parts...>("std::tuple"); }
 };
 template <std::size_t Bytes>
 struct Describe<Spare<Bytes>> {

@@ -1,16 +1,21 @@
 ---
-status: open
-kind: crashes
-summary: A new build that uses spare bytes fails if it starts on an empty space, and an old build then makes the root.
-workaround: Call `record_layout` in the section that opens the root.
-tests: [`new-build-starts-first`](../../testing/cases/cases/new-build-starts-first.py)
+status: fixed
 ---
-# new-build-starts-first: `record_layout` does nothing on an empty space (open)
+# new-build-starts-first: a new build was refused a root that an old build had made after it started
 
-**Found by.** A model, in its check of Holdfast as a solver team would use it at release 0.4.0.
+**Found by.** A model that used 0.4.0 from its documents alone.
 
-**How it shows.** A new build that uses spare bytes fails if it starts on an empty space, and an old build then makes the root.
+**How it showed.** Both builds of [the guide](../../docs/guides/new-fields.md) started on an empty space. The new one called `record_layout`, the old one made the root, and the new one was told to call `record_layout` first.
 
-**Cause.** `root_record_layout` does nothing for an unset root, and `require_recorded` later refuses.
+**Cause.** Recording did nothing for a root that was not set, and what it did for one that was set ended with that root.
 
-**Why it is open.** No fix has been tried yet. One to try: let the opening record the layout.
+**Fix.** Recording also keeps the program's layout for the root's *name*. Whoever makes a root of that name later takes those fields into its spare bytes, if the two layouts agree.
+
+| option not taken | why not |
+|---|---|
+| `root_or_create` and `root_or_load` record. | `root` would still be refused, and so would a read-only section. |
+| The layout waits under the unset root itself. | It is lost when the root is removed and made again. |
+
+**Cost.** A hidden root of 512 bytes for each name that a layout with spare bytes is recorded for, and one more lookup when such a root is made. The old build must run with this release's library.
+
+**Test.** `a_field_is_recorded_for_each_root_of_that_name_that_an_old_build_makes_later`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).

@@ -22,6 +22,7 @@ from ._patch import repeat_mask
 _NUMPY_LETTERS = {"signed": "i", "unsigned": "u", "float": "f", "bool": "b", "char": "S", "pointer": "u"}
 # For each kind that has a `Type.item`, what the JSON calls it.
 _ITEM_KEYS = {"pointer": "to", "array": "of", "collection": "value"}
+_MARKS = ("arguments", "lambdas", "enumerators", "alignments")
 _IS_CHAR_SIGNED = platform.machine() == "x86_64"
 _LONG_DOUBLE_BYTES = 10 if platform.machine() == "x86_64" else 16
 
@@ -253,7 +254,7 @@ def parse(layout: bytes) -> Type:
         each.key = by_index.get(entry.get("key"))
         each.count = entry.get("count", 0)
         each.align = entry.get("align", 1)
-        each.marks = {key: entry[key] for key in ("arguments", "lambdas", "enumerators") if key in entry}
+        each.marks = {key: entry[key] for key in _MARKS if key in entry}
         each.holds = [types[index] for index in entry.get("holds", [])]
         names = {member.get("name") for member in entry.get("fields", [])}
         for nth, member in enumerate(entry.get("fields", [])):

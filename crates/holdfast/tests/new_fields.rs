@@ -126,6 +126,56 @@ fn spare_bytes_have_one_meaning_under_all_roots() {
 }
 
 #[test]
+fn spare_bytes_have_one_meaning_in_builds_that_rename_their_struct() {
+    holdfast::plain! {
+        struct Task { id: u64, cost: u64, spare: Spare<24> }
+        struct Order { id: u64, price: u64, spare: Spare<24> }
+    }
+    let (_cluster, space) = start(1);
+    space.run(|section| section.root_or_create("task", |_| Ok(Task::zeroed()))).unwrap();
+    space.run_read_only(|section| section.root::<first::Job>("task")).unwrap();
+    space.run(|section| section.root_or_create("job", |_| Ok(first::Job::zeroed()))).unwrap();
+    let recorded = space.run(|section| section.record_layout::<Order>("job")).map(drop);
+    space.run(|section| section.root_or_create("order", |_| Ok(Order::zeroed()))).unwrap();
+    let opened = space.run_read_only(|section| section.root::<first::Job>("order")).map(drop);
+    for words in [recorded, opened].map(|it| it.unwrap_err().to_string()) {
+        assert!(words.contains("same spare bytes") && words.contains("`cost: u64`"), "{words}");
+    }
+}
+
+#[test]
+fn a_field_is_recorded_for_each_root_of_that_name_that_an_old_build_makes_later() {
+    let (_cluster, space) = start(1);
+    space.run(|section| section.record_layout::<with_cost::Job>("job")).unwrap();
+    space.run(|section| section.record_layout::<with_rest::Job>("job")).unwrap();
+    space.run(|section| section.record_layout::<first::Job>("job")).unwrap();
+    for _ in 0..2 {
+        let job = space.run(|section| section.root_or_create("job", |_| Ok(first::Job::zeroed()))).unwrap();
+        let found = space.run_read_only(|section| section.root::<with_all::Job>("job")).unwrap();
+        assert_eq!(found.unwrap().addr(), job.addr());
+        space.run_read_only(|section| section.root::<with_price::Job>("job")).unwrap_err();
+        space.run(|section| section.root_set("job", holdfast::Addr::NULL)).unwrap();
+    }
+}
+
+#[test]
+fn recording_erases_nothing_that_another_program_has_stored() {
+    let (_cluster, space) = start(1);
+    let state = |marks: &str| format!(r#"{{"version":1,"types":[{{"kind":"signed","size":4{marks}}}]}}"#);
+    let record = |marks: &str| {
+        let json = state(marks);
+        let of = RootType { tag: 0, layout: json.as_bytes() };
+        space.run(|section| block_on(section.as_async().root_record_layout(b"state", of)))
+    };
+    space.run(|section| section.root_or_create("state", |_| Ok(2_i32))).unwrap();
+    record(r#","tag":1,"enumerators":"waiting=0 delivered=2""#).unwrap();
+    record(r#","enumerators":"waiting=0""#).unwrap();
+    space.run(|section| section.record_layout::<i32>("state")).unwrap();
+    assert!(record(r#","enumerators":"delivered=3""#).unwrap_err().to_string().contains("`delivered` is 3"));
+    assert!(record(r#","tag":2"#).unwrap_err().to_string().contains("holdfast_tag"));
+}
+
+#[test]
 fn new_fields_of_one_name_have_one_type_under_all_roots() {
     fn clashes<One: Plain, Other: Plain>() -> bool {
         let (_cluster, space) = start(1);

@@ -3,6 +3,7 @@
 //! A value is copied out of the section and back in, and a pointer cannot be followed without a section. So
 //! no write can escape the section's buffer, and no reference can outlive it.
 
+mod early_records;
 mod kept_layouts;
 pub mod layout;
 mod plain;

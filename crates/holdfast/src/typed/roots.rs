@@ -64,6 +64,11 @@ fn lacks_layout(name: &[u8]) -> Error {
     ))
 }
 
+/// A program's own text is stored where it says all, since its hash then spares that program the comparison.
+fn json_of(merged: Option<Layout>, own: &[u8]) -> Vec<u8> {
+    merged.map_or_else(|| own.to_vec(), |layout| layout.to_json().into_bytes())
+}
+
 impl Section {
     /// The named root, if it is set. It is an error if it was set as another type, or if any type that can be reached
     /// from it has changed since. So is a root that has no layout: see [`record_layout`](Section::record_layout).
@@ -235,7 +240,9 @@ impl AsyncSection {
             // A program that has no tag, as Python never does, says nothing against the stored one.
             (if to.tag == 0 { old.tag } else { to.tag }, section.add_news(name, old, to.layout).await?)
         } else {
-            (to.tag, Some(section.store_layout(name, to.layout).await?))
+            let ours = section.parse_layout(to.layout)?;
+            let merged = section.with_early_record(name, &ours).await?;
+            (to.tag, Some(section.store_layout(name, &json_of(merged, to.layout)).await?))
         };
         section.replace_root(name, old, RootValue { addr: addr.0, tag, layout }).await
     }
@@ -250,15 +257,19 @@ impl AsyncSection {
         {
             return Err(section.refuse_by_reads(error).await);
         }
-        let mut has_spare = section.parse_layout(of.layout)?.has_spare();
-        if let Some(stored) = root.layout {
-            let stored = section.require_layout(name, stored).await?;
-            has_spare |= section.parse_layout(&stored)?.has_spare();
+        let ours = section.parse_layout(of.layout)?;
+        let mut stored = None;
+        if let Some(layout) = root.layout {
+            let json = section.require_layout(name, layout).await?;
+            stored = Some(section.parse_layout(&json)?);
         }
-        if !has_spare {
-            return section.root_set_layout(name, Some(of.layout)).await;
+        if !ours.has_spare() && !stored.as_ref().is_some_and(Layout::has_spare) {
+            // The program's word counts where the two differ, as in a struct's name. What only the root knows stays.
+            let merged = stored.filter(|_| root.addr != 0).and_then(|it| ours.with_news_and_names_of(&it));
+            return section.root_set_layout(name, Some(&json_of(merged, of.layout))).await;
         }
-        // A build that records at each start may be the first to run.
+        section.check_may_set_root()?;
+        section.record_for_later(name, &ours).await?;
         if root.addr == 0 {
             return Ok(());
         }
@@ -401,8 +412,9 @@ impl AsyncSection {
         };
         let stored = self.require_layout(name, stored).await?;
         let stored = self.parse_layout(&stored)?;
-        let Some(merged) = stored.with_news_of(&self.parse_layout(json)?) else { return Ok(root.layout) };
-        self.require_one_meaning(name, &stored, &merged).await?;
+        let ours = self.parse_layout(json)?;
+        let Some(merged) = stored.with_news_of(&ours) else { return Ok(root.layout) };
+        self.require_one_meaning(name, &stored, &ours).await?;
         self.store_layout(name, merged.to_json().as_bytes()).await.map(Some)
     }
 

@@ -8,6 +8,7 @@ use std::mem::discriminant;
 
 use rustc_hash::FxHashSet;
 
+use super::alignment::find_shifted;
 use super::spare::sides;
 use super::{Field, Kind, Layout, Type, TypeIndex};
 
@@ -87,11 +88,7 @@ impl Layout {
                 let pairs = ours.kind.links().into_iter().zip(theirs.kind.links());
                 unchecked.extend(pairs.map(|(ours, stored)| (Pair { ours, stored }, place.clone())));
             }
-            // Where an element lies in a container's node depends on this, and no offset shows it.
-            if let (Kind::Opaque { holds }, Kind::Opaque { holds: stored_holds }) = (&ours.kind, &theirs.kind)
-                && let Some((&held, _)) =
-                    holds.iter().zip(stored_holds).find(|&(&a, &b)| self[a].align != stored[b].align)
-            {
+            if let Some(held) = find_shifted((self, ours), (stored, theirs)) {
                 moved.get_or_insert(format!("{} has another alignment in the space", self.spell(held)));
             }
             if ours.size != theirs.size {
@@ -220,7 +217,7 @@ fn between_marks(type_name: &str, place: &str, ours: &Type, stored: &Type) -> Op
     })
 }
 
-fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
+pub(super) fn enumerators_of(of: &Type) -> impl Iterator<Item = (&str, &str)> {
     of.marks.enumerators.as_deref().unwrap_or_default().split(' ').filter_map(|each| each.split_once('='))
 }
 

@@ -2,15 +2,25 @@
 
 use rustc_hash::FxHashMap;
 
+use super::compare::enumerators_of;
 use super::spare::sides;
-use super::{Field, Kind, Layout, SPARE, Type, TypeIndex};
+use super::{Field, Kind, Layout, Marks, SPARE, Type, TypeIndex};
 
 impl Layout {
     /// This layout, with all that only `other` has. None if that is nothing. The two must agree.
     pub(crate) fn with_news_of(&self, other: &Layout) -> Option<Layout> {
+        self.merged_with(other, self.has_spare() || other.has_spare())
+    }
+
+    /// The same, and with the names of fields that only `other` shows.
+    pub(crate) fn with_news_and_names_of(&self, other: &Layout) -> Option<Layout> {
+        self.merged_with(other, true)
+    }
+
+    fn merged_with(&self, other: &Layout, takes_names: bool) -> Option<Layout> {
         let mut merger = Merger {
             layouts: [self, other],
-            takes_names: self.has_spare() || other.has_spare(),
+            takes_names,
             sources: Vec::new(),
             indices: FxHashMap::default(),
             has_gained: false,
@@ -121,12 +131,22 @@ impl Merger<'_> {
 
 impl Type {
     fn with_marks_of(&self, other: &Type) -> Type {
-        let mut merged = Type { tag: self.tag.or(other.tag), ..self.clone() };
-        // An enum may have gained or renamed some values.
-        if self.marks == Default::default() || other.marks.enumerators.is_some() {
-            merged.marks = other.marks.clone();
-        }
-        merged
+        let (ours, theirs) = (self.marks.clone(), other.marks.clone());
+        let marks = Marks {
+            arguments: ours.arguments.or(theirs.arguments),
+            lambdas: ours.lambdas.or(theirs.lambdas),
+            enumerators: self.enumerators_with_those_of(other),
+            alignments: ours.alignments.or(theirs.alignments),
+        };
+        Type { tag: self.tag.or(other.tag), align: self.align.or(other.align), marks, ..self.clone() }
+    }
+
+    /// A name that a build lacks may be another build's, which has stored its value.
+    fn enumerators_with_those_of(&self, other: &Type) -> Option<String> {
+        let is_new = |&(name, _): &(&str, &str)| enumerators_of(self).all(|(known, _)| known != name);
+        let new = enumerators_of(other).filter(is_new).map(|(name, value)| format!("{name}={value}"));
+        let all = Vec::from_iter(self.marks.enumerators.clone().into_iter().chain(new));
+        (!all.is_empty()).then(|| all.join(" "))
     }
 }
 

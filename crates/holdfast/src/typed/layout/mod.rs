@@ -17,6 +17,7 @@
 //! # Ok::<(), holdfast::Error>(())
 //! ```
 
+mod alignment;
 mod builder;
 mod compare;
 mod doubt;
@@ -82,6 +83,9 @@ pub struct Marks {
     /// An enum's small values, as in `lost=-1 done=0`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub enumerators: Option<String>,
+    /// The alignment of each type that a tuple or a class with hidden fields holds, as in `8 4`. Release 0.4.0 stored none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alignments: Option<String>,
 }
 
 /// What the bytes of a [`Type`] mean. Numbers are little-endian.

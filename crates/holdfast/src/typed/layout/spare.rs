@@ -41,14 +41,13 @@ impl Layout {
         None
     }
 
-    /// The structs that have this one's size and one of these names, with their fields.
-    fn namesakes<'a>(&'a self, of: &'a Type, name: &'a str) -> impl Iterator<Item = &'a [Field]> {
-        self.types.iter().filter_map(move |it| match &it.kind {
-            Kind::Struct { fields } if it.size == of.size && (it.name == of.name || it.name == name) => {
-                Some(&fields[..])
-            }
+    /// The names and fields of the structs that have this one's size, and its name unless it `is_renamed`.
+    fn versions_of(&self, of: &Type, is_renamed: bool) -> Vec<(&str, &[Field])> {
+        let alike = self.types.iter().filter(|it| it.size == of.size && (is_renamed || it.name == of.name));
+        Vec::from_iter(alike.filter_map(|it| match &it.kind {
+            Kind::Struct { fields } => Some((it.name.as_str(), &fields[..])),
             _ => None,
-        })
+        }))
     }
 
     /// The fields that `newer` has in the bytes which this layout's struct `of` sets aside, if it is otherwise the same.
@@ -75,20 +74,10 @@ impl Layout {
         let has_spare =
             |of: &&Type| matches!(&of.kind, Kind::Struct { fields } if !self.spare_among(fields).is_empty());
         for of in self.types.iter().filter(has_spare) {
-            // It may have been renamed.
-            let is_kept = newer.namesakes(of, &of.name).next().is_some();
-            for theirs in
-                newer.types.iter().filter(|it| it.size == of.size && (it.name == of.name || !is_kept))
-            {
-                let Kind::Struct { fields } = &theirs.kind else { continue };
+            let is_renamed = newer.versions_of(of, false).is_empty();
+            for (name, fields) in newer.versions_of(of, is_renamed) {
                 let added = self.additions(of, (newer, fields)).into_iter();
-                named.extend(added.map(|field| NewField {
-                    older: self,
-                    of,
-                    newer,
-                    name: &theirs.name,
-                    field,
-                }));
+                named.extend(added.map(|field| NewField { older: self, of, newer, name, field }));
             }
         }
         named
@@ -125,8 +114,9 @@ impl NewField<'_> {
     /// Says so, if another root's layout gives those bytes of the same struct another meaning.
     pub fn clash_with(&self, other: &Layout) -> Option<String> {
         let bytes = self.newer.bytes_of(&self.field);
-        let mut theirs =
-            other.namesakes(self.of, self.name).map(|fields| self.older.additions(self.of, (other, fields)));
+        // A struct that one build has renamed may have a third name in another build.
+        let versions = other.versions_of(self.of, self.name != self.of.name).into_iter();
+        let mut theirs = versions.map(|(_, fields)| self.older.additions(self.of, (other, fields)));
         let rival = theirs.find_map(|added| {
             // A union's fields overlap each other.
             let is_known = added.iter().any(|it| {

@@ -138,14 +138,54 @@ fn the_cursor_of_cpp_is_that_of_rust() {
 }
 
 #[test]
-fn a_root_that_is_set_again_has_the_enumerators_of_its_last_program() {
+fn a_root_that_is_set_again_has_the_enumerators_of_all_its_programs() {
     let with =
         |list: &str| parse(&format!("{{'kind': 'signed', 'size': 4, 'enumerators': '{list}'}}")).unwrap();
-    let renamed = with("queued=0 done=1 paid=2");
-    let merged = with("waiting=0 done=1").with_news_of(&renamed).unwrap();
-    assert!(with("queued=0 done=1 paid=3").difference_from(&merged).unwrap().contains("`paid` is 3"));
-    assert_eq!(with("queued=0 done=1 paid=2 waiting=3").difference_from(&merged), None);
-    assert!(merged.with_news_of(&renamed).is_none() && merged.with_news_of(&Layout::of::<i32>()).is_none());
+    let (first, renamed) = (with("waiting=0 done=1"), with("queued=0 done=1 paid=2"));
+    for merged in [first.with_news_of(&renamed).unwrap(), renamed.with_news_of(&first).unwrap()] {
+        assert!(with("queued=0 done=1 paid=3").difference_from(&merged).unwrap().contains("`paid` is 3"));
+        assert!(with("done=1 waiting=3").difference_from(&merged).unwrap().contains("`waiting` is 3"));
+        for known in [&first, &renamed, &Layout::of::<i32>()] {
+            assert_eq!((known.difference_from(&merged), merged.with_news_of(known)), (None, None));
+        }
+    }
+}
+
+/// Release 0.4.0 stored no alignments, so they are inferred.
+#[test]
+fn a_new_field_may_not_shift_its_struct_within_a_class() {
+    let holding = |class: &str, holds: &str, toll: Option<u64>| {
+        let (field, used) = toll.map_or((String::new(), 0), |size| {
+            (format!("{{'name': 'toll', 'offset': 8, 'type': {}}},", if size == 8 { 2 } else { 3 }), size)
+        });
+        parse(&format!(
+            "{{'name': '{class}', 'kind': 'opaque', 'size': 40, 'holds': [{holds}]}},
+             {{'name': 'Leg', 'kind': 'struct', 'size': 24, 'fields': [{{'name': 'from', 'offset': 0, 'type': 3}}, {field}
+               {{'name': 'spare', 'offset': {}, 'type': 4}}]}},
+             {{'kind': 'float', 'size': 8}}, {{'kind': 'signed', 'size': 4}},
+             {{'name': 'Spare', 'kind': 'array', 'size': {left}, 'of': 5, 'count': {left}}}, {{'kind': 'unsigned', 'size': 1}},
+             {{'name': 'std::tuple', 'kind': 'opaque', 'size': 24, 'holds': [7]}}, {{'kind': 'array', 'size': 24, 'of': 1, 'count': 1}}",
+            8 + used,
+            left = 16 - used
+        ))
+        .unwrap()
+    };
+    for (class, holds, shifts) in [
+        ("std::tuple", "2, 1, 3", true),
+        ("std::tuple", "2, 6, 3", true),
+        ("Matrix", "1", true),
+        ("std::tuple", "3, 1, 2", false),
+        ("std::vector", "1", false),
+    ] {
+        let stored = holding(class, holds, None);
+        assert_eq!(holding(class, holds, Some(4)).difference_from(&stored), None);
+        let difference = holding(class, holds, Some(8)).difference_from(&stored);
+        assert_eq!(
+            difference.is_some_and(|it| it.contains("another alignment")),
+            shifts,
+            "{class} of {holds}"
+        );
+    }
 }
 
 #[test]

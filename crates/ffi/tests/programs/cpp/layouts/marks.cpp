@@ -82,6 +82,9 @@ struct Partly {
   long id, from, to;
   HOLDFAST_FIELDS(Partly, id);
 };
+struct Leg {
+  int from, to;
+};
 }  // namespace stored
 
 namespace changed {
@@ -114,6 +117,9 @@ struct Partly {
 };
 struct dearest {
   struct Code : std::greater<int> {};
+};
+struct alignas(8) Leg {
+  int from, to;
 };
 }  // namespace changed
 
@@ -213,6 +219,8 @@ int main(int, char **words) {
   pair<stored::Right, changed::Right, unsigned long>("high-flags");
   pair<stored::Lorry, changed::Truck, harmless::Lorry>("list-macro");
   pair<stored::Crew, changed::Crew, harmless::Crew>("reference");
+  pair<std::tuple<double, stored::Leg, int>, std::tuple<double, changed::Leg, int>>("shifted");
+  pair<std::tuple<stored::Leg, double>, std::tuple<double, stored::Leg>, std::tuple<changed::Leg, double>>("not-shifted");
 
   unseen<set<int, stored::Code>, set<int, changed::Code>>("code");
   unseen<set<int, stored::Code>, set<int, changed::dearest::Code>>("scope");
