@@ -317,7 +317,8 @@ void audit(const Plan &plan, int order_count) {
 
 int main(int argc, char **argv) try {
   const int order_count = argc > 1 ? std::stoi(argv[1]) : 400;
-  const holdfast::Space space(argc > 2 ? argv[2] : "holdfast-local/program.toml");
+  const char *const given = argc > 2 ? argv[2] : std::getenv("HOLDFAST_CLUSTER");  // `holdfast run` sets it.
+  const holdfast::Space space(given ? given : "holdfast-local/program.toml");
   holdfast::plain::use(space);
   Dispatcher &dispatcher = *holdfast::plain::root_or_load<Dispatcher>("dispatcher", order_count);
   solve(dispatcher);

@@ -45,6 +45,17 @@ fn the_port_changes_under_15_percent_of_the_lines_and_the_guide_shows_them() {
 }
 
 #[test]
+fn under_holdfast_run_the_solver_uses_the_runs_cluster_or_is_refused() {
+    let cluster = Cluster::start(1, 1);
+    std::os::unix::fs::symlink(".", cluster.folder().join("holdfast-local")).unwrap();
+    compile(&cluster, "g++ -std=c++20", &in_repository("examples/port/shared.cpp"), "holdfast-plain");
+    let as_copy = "HOLDFAST_RANK=0 HOLDFAST_CLUSTER=cluster.toml ./shared 5";
+    shell(&cluster, as_copy);
+    let said = shell(&cluster, &format!("! {as_copy} holdfast-local/cluster.toml 2>&1"));
+    assert!(said.contains("Attach with the file that the variable HOLDFAST_CLUSTER names"), "{said}");
+}
+
+#[test]
 fn the_ported_solver_finishes_its_plan_after_programs_and_nodes_were_killed() {
     solve_amid_kills(|source| source);
 }

@@ -1,5 +1,8 @@
 //! Refusing at once what the process's key does not allow. The nodes would only drop it.
 
+use std::env;
+use std::path::Path;
+
 use holdfast_client::{Failure, Mode};
 use holdfast_transport::{ClusterFile, Refusal};
 use holdfast_wire::Role;
@@ -11,6 +14,19 @@ use crate::{Error, Result};
 /// Whether the file's key may only read. A node's is such a key.
 pub(super) fn only_reads(cluster: &ClusterFile) -> bool {
     cluster.role().as_client() == Role::ReadOnly
+}
+
+/// The guides' programs name the cluster of `holdfast up`. As a copy of `holdfast run`, one would leave the run nothing to save.
+pub(super) fn refuse_file_that_ignores_run(file: &Path) -> Result<()> {
+    let is_copy = ["HOLDFAST_CLUSTER", "HOLDFAST_RANK"].iter().all(|name| env::var_os(name).is_some());
+    if !is_copy || !file.strip_prefix(".").unwrap_or(file).starts_with("holdfast-local") {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{} is for the cluster of `holdfast up`, but `holdfast run` has started this program, and saves only its own. Attach with \
+         the file that the variable HOLDFAST_CLUSTER names. To use the other cluster on purpose, give its file's absolute path",
+        file.display()
+    )))
 }
 
 /// What a process with this file joins for.

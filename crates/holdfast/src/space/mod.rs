@@ -134,6 +134,7 @@ impl Space {
         }
         crate::chance::reseed();
         crate::exits::watch_main_thread();
+        key::refuse_file_that_ignores_run(cluster_file.as_ref())?;
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
         if cluster.salvage && options.purpose != Purpose::Backup {
             return Err(Error::Denied(
