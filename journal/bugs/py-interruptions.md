@@ -18,8 +18,9 @@ And if a handler raised while a body's reads were stale, the section ran again a
 The search runs only when a section is about to be refused or a body has raised. Once the commit has begun, a `holdfast.Error` from other code becomes the cause of an `Unknown`, whatever that code is.
 
 **A body that deleted its data frame.** A handler that begins with `del signum, frame` is known by its last parameter's name. So was `def body(section, frame)` after `del frame`: its error came out although its reads were stale, and a section inside it was let through.
-Now the parameter before must be a signal's number, or deleted too. A body's function that meets even that still passes for a handler.
+Now the parameter before must be a signal's number, or be deleted too and have such a name as `signum`.
 
-**What stays.** An exception that another thread injects leaves no frame. It is safe from a retry only if it is no `Exception`, which the reference says.
+**An exception that another thread injects** leaves no frame, and a retry dropped it. But it begins at an instruction that is no `raise`, and is made with no arguments, while C code gives its errors a message. It is known by that, or by an instruction that cannot fail.
+If its class gives it arguments and it arrives as a C function returns, it looks like that function's error. Then it is safe only if it is no `Exception`, which the reference says.
 
 **Tests.** `bindings/python/tests/test_interruptions.py`. One of them raises at each line of `run` in turn.

@@ -1,19 +1,35 @@
 """Telling a body from the code that the interpreter runs in the middle of it.
 
 Signal handlers, finalizers, the garbage collector's callbacks and trace functions run on the body's stack, as if it had
-called them. Python marks none of their frames, but it gives each kind arguments that no body would pass.
+called them. Python marks none of their frames, but it gives each kind arguments that no body would pass, and it says
+when the collector is at work.
 """
 
+import dis
+import functools
+import gc
 import inspect
 import itertools
+import queue
+import re
 import signal
 import sys
 import weakref
 from collections.abc import Iterator
 from traceback import walk_tb
-from types import FrameType
+from types import CodeType, FrameType
+
+from . import _native
 
 _TRACE_EVENTS = {"call", "line", "return", "exception", "opcode", "c_call", "c_return", "c_exception"}
+# What the interpreter and its C functions raise with no message, or at any instruction.
+_INTERPRETERS_ERRORS = (StopIteration, StopAsyncIteration, MemoryError, RecursionError, queue.Empty)
+# These cannot fail.
+_HARMLESS_INSTRUCTIONS = {"RESUME", "JUMP_BACKWARD"}
+# These call nothing, but may drop an object's last reference.
+_DROPPING_INSTRUCTIONS = {"POP_TOP", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF"}
+
+gc.callbacks.append(_native.note_collection)
 
 
 def interrupts_caller(frame: FrameType) -> bool:
@@ -28,9 +44,26 @@ def find_interruption(error: BaseException, outer: BaseException | None) -> Base
     """
     for link in _history(error, outer):
         is_request_to_stop = not isinstance(link, Exception | GeneratorExit)
-        if is_request_to_stop or any(_is_callback(frame) for frame in _callees(link)):
+        if is_request_to_stop or _is_injected(link) or any(_is_callback(frame) for frame in _callees(link)):
             return link
     return None
+
+
+def _is_injected(error: BaseException) -> bool:
+    """`PyThreadState_SetAsyncExc` takes only a class, and its exception begins where no `raise` is."""
+    place = error.__traceback__
+    while place and place.tb_next:
+        place = place.tb_next
+    instruction = place and _instruction(place.tb_frame.f_code, place.tb_lasti)
+    if instruction in (None, "RAISE_VARARGS", "RERAISE") or isinstance(error, _INTERPRETERS_ERRORS):
+        return False
+    return instruction in _HARMLESS_INSTRUCTIONS or not error.args
+
+
+def _instruction(code: CodeType, offset: int) -> str | None:
+    """None in the frames that Cython and some C modules make up, whose code is a stub or all zeros."""
+    is_real = len(code.co_code) > 6 and any(code.co_code) and 0 <= offset < len(code.co_code)
+    return dis.opname[code.co_code[offset]] if is_real else None
 
 
 def _callees(error: BaseException) -> Iterator[FrameType]:
@@ -65,11 +98,15 @@ def _is_callback(frame: FrameType) -> bool:
     if caller is None:
         return False
     for first, second in itertools.pairwise(_arguments(frame)):
-        is_handler = second is caller and issubclass(type(first), int)
+        is_handler = second is caller and (issubclass(type(first), int) or _names_signal(first))
         is_tracer = first is caller and type(second) is str and second in _TRACE_EVENTS
         if is_handler or is_tracer:
             return True
     return _is_handler_without_its_frame(frame)
+
+
+def _names_signal(value: object) -> bool:
+    return type(value) is str and value in signal.Signals.__members__
 
 
 def _is_handler_without_its_frame(frame: FrameType) -> bool:
@@ -77,19 +114,29 @@ def _is_handler_without_its_frame(frame: FrameType) -> bool:
     code, variables = frame.f_code, frame.f_locals
     parameters = code.co_varnames[: code.co_argcount + bool(code.co_flags & inspect.CO_VARARGS)]
     has_deleted = any(name not in variables for name in parameters)
+    is_marked = any(type(argument) is FrameType or _names_signal(argument) for argument in _arguments(frame))
     numbers = {argument for argument in _arguments(frame) if type(argument) in (int, signal.Signals)}
     if len(parameters) >= 2 and parameters[-1].endswith("frame") and parameters[-1] not in variables:
         # A body may delete a data frame too, but that follows no signal's number.
-        number = variables.get(parameters[-2], signal.SIGINT)
+        number = variables.get(parameters[-2], signal.SIGINT if re.search("sig|num|^_", parameters[-2]) else None)
         if type(number) in (int, signal.Signals) and number in signal.valid_signals():
             return True
-    suspects = signal.valid_signals() if has_deleted else signal.valid_signals() & numbers
-    return any(getattr(signal.getsignal(number), "__code__", None) is code for number in suspects)
+    suspects = signal.valid_signals() if has_deleted or is_marked else signal.valid_signals() & numbers
+    return any(_code_of(signal.getsignal(number)) is code for number in suspects)
+
+
+def _code_of(function: object) -> CodeType | None:
+    while isinstance(function, functools.partial):
+        function = function.func
+    return getattr(function, "__code__", None) or getattr(getattr(function, "__call__", None), "__code__", None)  # noqa: B004
 
 
 def _is_finalizer(frame: FrameType) -> bool:
     """Or a callback of the collector's. The exceptions of these go nowhere."""
-    if frame.f_code.co_name == "__del__":
+    caller = frame.f_back
+    if frame.f_code.co_name == "__del__" or _native.is_collecting_in(caller):
+        return True
+    if caller and _instruction(caller.f_code, caller.f_lasti) in _DROPPING_INSTRUCTIONS:
         return True
     closings = (link.__traceback__ for link in _history(sys.exception()) if isinstance(link, GeneratorExit))
     if any(traceback and traceback.tb_frame is frame for traceback in closings):

@@ -4,6 +4,7 @@
 
 mod attempt;
 mod collection;
+mod collector;
 mod errors;
 mod fresh;
 mod queue_calls;
@@ -40,7 +41,8 @@ fn spell(layout: &[u8]) -> PyResult<String> {
 mod _native {
     #[pymodule_export]
     use super::{
-        attempt::Try, checked_layout, collection::Collection, layout_difference, queue_calls::QueueCalls,
-        space::Snapshot, space::Space, spell, sync::Synchronizer,
+        attempt::Try, checked_layout, collection::Collection, collector::is_collecting_in,
+        collector::note_collection, layout_difference, queue_calls::QueueCalls, space::Snapshot,
+        space::Space, spell, sync::Synchronizer,
     };
 }

@@ -1,8 +1,10 @@
 """Code that the interpreter runs in the middle of a section: signal handlers, finalizers and trace functions."""
 
 import contextlib
+import ctypes
 import functools
 import gc
+import io
 import itertools
 import signal
 import sys
@@ -75,6 +77,24 @@ def by_handler_that_deletes_its_arguments(work):
     signal_with(handler)
 
 
+def by_handler_that_names_its_signal(work):
+    def handler(sig, frame):
+        sig = signal.Signals(sig).name
+        work()
+
+    signal_with(handler)
+
+
+def by_partial_that_walks_up(work):
+    def handler(_, number, frame):
+        while frame:
+            frame = frame.f_back
+        work()
+
+    signal.signal(signal.SIGUSR2, functools.partial(handler, "search"))
+    signal.raise_signal(signal.SIGUSR2)
+
+
 def by_hook(install, work):
     def hook(frame, event, argument):
         install(None)
@@ -117,6 +137,46 @@ def by_weak_reference(work):
     assert reference() is None
 
 
+def lease(work):
+    class Lease:
+        def close(self):
+            work()
+
+        __del__ = close
+
+    return Lease()
+
+
+def by_del_of_another_name(work):
+    Cycle(lease(work))
+    gc.collect()
+
+
+def by_last_reference(work):
+    held = lease(work)
+    del held
+
+
+def by_last_flush(work):
+    class Journal(io.RawIOBase):
+        def writable(self):
+            return True
+
+        def write(self, data):
+            work()
+            return len(data)
+
+    journal = Journal()
+    Cycle(io.BufferedWriter(journal)).held.write(b"one line")
+    gc.collect()
+
+
+def by_callback_with_a_default(work):
+    reference = weakref.ref(Cycle(), lambda _, work=work: work())
+    gc.collect()
+    assert reference() is None
+
+
 def by_dropped_generator(work):
     def generate():
         try:
@@ -138,10 +198,13 @@ RAISERS = [
     by_handler_with_any_arguments,
     by_handler_that_is_an_object,
     by_handler_that_deletes_its_arguments,
+    by_handler_that_names_its_signal,
+    by_partial_that_walks_up,
     by_trace_function,
     by_profile_function,
 ]
 FINALIZERS = [by_del, by_finalize, by_weak_reference, by_dropped_generator, by_collectors_callback]
+FINALIZERS += [by_del_of_another_name, by_last_reference, by_last_flush, by_callback_with_a_default]
 
 
 def read_what_goes_stale(space, section, name):
@@ -187,7 +250,13 @@ def test_a_handler_that_the_body_calls_itself_is_part_of_it(space, name):
     assert read(space, name) == 0
 
 
-@pytest.mark.parametrize("interrupt", RAISERS)
+def by_injection(_):
+    ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(threading.get_ident()), ctypes.py_object(TimeIsUp))
+    while True:
+        pass
+
+
+@pytest.mark.parametrize("interrupt", [*RAISERS, by_injection])
 def test_no_retry_drops_the_exception_of_an_interruption(space, name, interrupt):
     def body(section):
         counter, before = read_what_goes_stale(space, section, name)
@@ -241,6 +310,15 @@ def test_a_body_that_deletes_its_data_frame_is_no_handler(space, name):
 
     space.run(increase, name)
     space.run(body, [])
+    with pytest.raises(holdfast.Invalid, match="within another"):
+        space.run(lambda _: save(name, []))
+
+
+def test_a_function_that_deletes_both_its_arguments_is_no_handler(space, name):
+    def save(table, dataframe):
+        del table, dataframe
+        space.run(increase, name)
+
     with pytest.raises(holdfast.Invalid, match="within another"):
         space.run(lambda _: save(name, []))
 
