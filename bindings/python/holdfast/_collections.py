@@ -273,7 +273,10 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         return any(self._scan_all())
 
     def __eq__(self, other: object) -> bool:
-        return dict(self.entries()) == dict(other) if isinstance(other, Mapping) else NotImplemented
+        if not isinstance(other, Mapping):
+            return NotImplemented
+        theirs = {self._encode_key(key): value for key, value in other.items()}
+        return len(theirs) == len(other) and {key: self._decode(value) for key, value in self._scan_all()} == theirs
 
     def clear(self) -> None:
         for key in self:

@@ -11,9 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._objects import Opaque
-from ._place import Place
-from ._values import class_of, decode, follow
+from ._keys import contents
+from ._layout import Field
+from ._objects import Opaque, Span, copy
+from ._place import Object, Place
+from ._values import class_of, decode, follow, read_field
 
 # A deque keeps its elements in blocks of at most this size, or of one element.
 _DEQUE_BLOCK_BYTES = 512
@@ -38,6 +40,10 @@ def _in_order(near: Place, top: int) -> Iterator[Place]:
         yield from _in_order(node, right)
 
 
+def _hashable(key: Any) -> Any:
+    return copy(key) if isinstance(key, Span) else key
+
+
 class Container(Opaque, shows="container"):
     """A C++ deque, list, set or map. A loop gives its elements, and for a map `(key, value)`, as `dict` takes them."""
 
@@ -45,15 +51,22 @@ class Container(Opaque, shows="container"):
         return self._locate()[1]
 
     def __iter__(self) -> Iterator[Any]:
-        is_map = class_of(self._hf_type).endswith("map")
+        name = class_of(self._hf_type)
         for place in islice(*self._locate()):
             element = decode(place, self._hf_type.holds[0])
-            yield (element.first, element.second) if is_map else element
+            if name.endswith("map"):
+                yield _hashable(element.first), element.second
+            else:
+                yield _hashable(element) if name.endswith("set") else element
 
     def __contains__(self, wanted: object) -> bool:
         """A map is asked for a key. It is a search through all the elements."""
-        is_map = class_of(self._hf_type).endswith("map")
-        return any((each[0] if is_map else each) == wanted for each in self)
+        name, of = class_of(self._hf_type), self._hf_type.holds[0]
+        if name in ("deque", "list") and isinstance(wanted, Object):
+            return any(each == wanted for each in self)
+        key = of.fields["first"] if name.endswith("map") else Field(0, of)
+        wanted = contents(wanted, key.type)
+        return any(contents(read_field(place, key), key.type) == wanted for place in islice(*self._locate()))
 
     def numpy(self) -> NDArray[Any]:
         """A copy of the elements, which outlives the try. A map's are records of `first` and `second`."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import operator
 from abc import abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Generic, SupportsIndex, TypeVar, cast, overload
 
 import numpy as np
@@ -48,6 +48,14 @@ class Struct(Object, shows="struct"):
     if not TYPE_CHECKING:
         __getattr__ = _hf_get
         __setattr__ = _hf_set
+
+    def __eq__(self, other: object) -> bool:
+        # A lookup takes some of these for a struct, so False would mislead.
+        if isinstance(other, tuple | Mapping | np.void):
+            raise TypeError(f"a {self._hf_type} cannot be compared with a {type(other).__name__}; compare its fields")
+        return super().__eq__(other)
+
+    __hash__ = Object.__hash__
 
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *self._hf_type.fields]
@@ -137,9 +145,12 @@ class Elements(Object, Sequence[T]):
             yield decode(place, element)
 
     def __eq__(self, other: object) -> bool:
-        return list(self) == list(other) if isinstance(other, list | tuple | bytes) else super().__eq__(other)
+        if isinstance(other, list | tuple) or (isinstance(other, bytes) and self._hf_type.element.size == 1):
+            return list(self) == list(other)
+        return super().__eq__(other)
 
-    __hash__ = Object.__hash__
+    def __hash__(self) -> int:
+        raise TypeError(f"{self!r} may change, as a list may; hash a tuple of it, or its holdfast.address")
 
     def numpy(self) -> NDArray[Any]:
         """A copy of the elements, which outlives the try. Structs become records."""
@@ -163,6 +174,18 @@ class Span(Elements[T], shows="array"):
         if isinstance(self._hf_place, Stored):
             self._hf_place.attempt.check()
         return self._hf_place, self._hf_type.count
+
+    def _hf_identity(self) -> object:
+        return tuple(self) if isinstance(self._hf_place, Copied) else super()._hf_identity()
+
+    def __hash__(self) -> int:
+        """A copy hashes as the tuple that it equals."""
+        if isinstance(self._hf_place, Stored):
+            return super().__hash__()
+        element = self._hf_type.element
+        if (element.kind, element.size) == ("unsigned", 1):
+            raise TypeError(f"a {self._hf_type} equals both bytes and a tuple, which hash apart; convert it to either")
+        return hash(tuple(self))
 
 
 def address(of: Object) -> int:
