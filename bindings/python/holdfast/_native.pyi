@@ -9,7 +9,9 @@ __all__ = [
     "Synchronizer",
     "Try",
     "checked_layout",
+    "is_collecting_in",
     "layout_difference",
+    "note_collection",
     "spell",
 ]
 
