@@ -29,7 +29,7 @@ impl Repeats {
 
     /// Whether the try may ask again now.
     pub fn admit(&mut self, settling: &Settling, cx: &Host) -> bool {
-        settling.unheard.iter().any(|other| {
+        settling.whom_to_ask(cx).iter().any(|other| {
             let asked = self.0.entry(other.home).or_default();
             let has_turn = cx.clock.now >= asked.next_turn_at;
             if has_turn {

@@ -4,6 +4,8 @@
 //! so any participant can work out the decision by asking the others. One that has not voted rules the prepare out, and says
 //! "aborted". If all have said yes, the try commits at the largest proposal, as its coordinator would have decided.
 //!
+//! If all of many participants asked each other, the messages would grow with their square. So beside the witness they take turns.
+//!
 //! The methods here only find the decision. It is then carried out like any other.
 
 use std::time::Duration;
@@ -19,9 +21,12 @@ use super::orders::Orders;
 use super::repeats::Repeats;
 use super::tries::{Open, Settling, Tries};
 use super::unapplied::Unapplied;
-use crate::home::command::Command;
+use crate::home::command::{Command, Yes};
 use crate::home::state::State;
 use crate::host::Host;
+
+/// So few participants all ask each other at once.
+const FEW_PARTICIPANTS: usize = 8;
 
 /// Who is asking or answering. The progress of each inquiry is kept with its try, and goes with it.
 pub(super) struct Settler {
@@ -37,6 +42,17 @@ pub(super) fn hurry_tries_of(coordinator: Peer, tries: &mut Tries, cx: &Host) {
             .settle_at
             .min(cx.clock.now + if open.is_witnessed { Duration::ZERO } else { cx.timers.heartbeat });
     }
+}
+
+/// The witness waits for nobody. The others' ranks differ from try to try, which spreads the work.
+fn ranked_ahead(home: HomeId, yes: &Yes) -> Vec<Participant> {
+    let count = yes.participants.iter().count();
+    if yes.witness.is_some() || count <= FEW_PARTICIPANTS {
+        return Vec::new();
+    }
+    let first = (yes.key.order.wrapping_add(yes.key.epoch) % count as u64) as usize;
+    let ranked = yes.participants.iter().skip(first).chain(yes.participants.iter().take(first));
+    ranked.take_while(|other| other.home != home).collect()
 }
 
 /// The tries that wait for this home's word.
@@ -102,6 +118,8 @@ impl Settler {
                 unheard,
                 largest_proposal: yes.proposal,
                 lacks_a_vote: false,
+                ranked_ahead: ranked_ahead(self.home, yes),
+                began_at: cx.clock.now,
                 asked_at: cx.clock.now,
                 retry: cx.timers.heartbeat,
             })
@@ -120,7 +138,7 @@ impl Settler {
         let may_be_lost =
             cx.shared.is_salvage || yes.participants.iter().any(was_forced) || is_of_former_root(key, cx);
         let proposal = if may_be_lost { Time::MAX } else { yes.proposal };
-        for &Participant { home, term } in &settling.unheard {
+        for &Participant { home, term } in settling.whom_to_ask(cx) {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
             cx.send_to_hosts(GroupId::Home(home), &Message::between_homes(home, inquiry));
         }

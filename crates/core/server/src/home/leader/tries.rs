@@ -19,6 +19,7 @@ use crate::home::locks::{Access, Locks, accesses};
 use crate::home::ranges::PageRanges;
 use crate::home::state::State;
 use crate::home::warming::warm;
+use crate::host::Host;
 
 /// A try of more steps than this keeps its line locks in a list of its own.
 const STEPS_OF_A_VERY_WIDE_TRY: usize = 4;
@@ -127,12 +128,21 @@ pub(super) struct Settling {
     pub largest_proposal: Time,
     /// One has lost its vote, which may have been a no.
     pub lacks_a_vote: bool,
+    /// Those whose turns to ask everybody come before this home's, in their order.
+    pub ranked_ahead: Vec<Participant>,
+    pub began_at: Now,
     /// When they were last asked.
     pub asked_at: Now,
     pub retry: Duration,
 }
 
 impl Settling {
+    /// Until its own turn, a home asks only one whose turn is well past, and which has the decision if that is easy to find.
+    pub fn whom_to_ask(&self, cx: &Host) -> &[Participant] {
+        let turn = ((cx.clock.now - self.began_at).as_nanos() / cx.timers.failover.as_nanos()) as usize;
+        if turn < self.ranked_ahead.len() { &self.ranked_ahead[turn / 2..][..1] } else { &self.unheard }
+    }
+
     /// What the answers amount to, if nobody knows the decision. None until all have answered.
     pub fn verdict(&self) -> Option<Decision> {
         let decision =
