@@ -1,5 +1,7 @@
 //! Tries that are open while a home changes its leader. Every replica keeps the old versions and the lines' times for them.
 
+use std::time::Duration;
+
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Limp, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
@@ -234,4 +236,38 @@ fn a_reader_that_stays_holds_up_a_whole_restart_for_a_minute_at_most_and_the_nex
         let is_over = |world: &World| world.view().is_some_and(|view| view.duties.is_empty());
         assert!(world.run_until(seconds * SECOND, is_over), "{seconds} s\n{}", world.describe());
     }
+}
+
+/// So many read-only tries of one program stay open, each with a stamp of its own. A later reader then outlasts far more writes than
+/// the undo records hold.
+fn read_beside_idle_readers(do_they_wait: bool, is_same_program: bool) {
+    let (mut world, idle, writer) = stage_with(Setup { memory_budget_bytes: 1 << 20, ..Setup::new(3, 2, 3) });
+    let mut snapshots = Vec::new();
+    for _ in 0..600 {
+        let (mut attempt, _) = open_and_get(&mut world, idle, Mode::ReadOnly, Y);
+        match do_they_wait {
+            true => {
+                _ = world.spawn(idle, async move |_| attempt.wait_for_change(Duration::from_secs(300)).await)
+            }
+            false => snapshots.push(attempt),
+        }
+    }
+    let reads = if is_same_program { idle } else { writer };
+    let reader = open_a_reader_of_the_past(&mut world, reads, writer);
+    world.run_for(SECOND);
+    for nth in 0..200 {
+        let body = async move |attempt: &mut Try<Program>| attempt.write(Z, &[nth; Z as usize]);
+        assert_eq!(world.perform(writer, async move |it| run(&it, Mode::Writing, body).await), Ok(()));
+    }
+    assert_sees_the_past(&mut world, reads, reader, 1);
+}
+
+#[test]
+fn hundreds_of_snapshots_cost_no_other_programs_reader_its_versions() {
+    read_beside_idle_readers(false, false);
+}
+
+#[test]
+fn hundreds_of_idle_waiters_cost_no_reader_its_versions() {
+    [false, true].into_iter().for_each(|is_same_program| read_beside_idle_readers(true, is_same_program));
 }

@@ -360,7 +360,7 @@ impl Leader {
         if tick && self.issuer.is_serving() && !leadership.handing_over {
             self.members.dismiss_writers(state, cx);
             self.members.fence_the_silent(&mut self.issuer, &mut self.log, state, cx);
-            self.members.sum_up_readers(self.issuer.latest());
+            self.members.sum_up_readers(self.issuer.latest(), cx);
             self.members.sum_up_delays();
             self.period.review();
             self.reach.expire(cx);

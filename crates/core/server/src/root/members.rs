@@ -57,6 +57,8 @@ pub(super) struct Members {
     joining: BTreeMap<u64, u64>,
     /// The sum of the members' readers, as of the last tick.
     readers: Readers,
+    /// The latest stamp at two moments a failover's time apart, and the second moment.
+    recent_stamps: (Time, Time, Now),
     /// The median of their delays, likewise.
     pub usual_delay: Option<Duration>,
 }
@@ -76,6 +78,7 @@ impl Members {
             next_fences_at: cx.clock.now,
             joining: BTreeMap::new(),
             readers: Readers::default(),
+            recent_stamps: Default::default(),
             usual_delay: None,
         }
     }
@@ -161,7 +164,7 @@ impl Members {
             if !Peer::Compute(compute.peer).is_trusted() {
                 // All of this reaches the others in the pulse, and a home's horizon never goes back.
                 beat.readers.horizon = beat.readers.horizon.min(issuer.latest());
-                beat.readers.older.truncate(Readers::MAX_OLDER);
+                beat.readers.older.truncate(Readers::MAX_LISTED);
                 beat.delay = None;
             }
             issuer.hear(beat.epoch, beat.readers.horizon);
@@ -217,11 +220,18 @@ impl Members {
         }
     }
 
-    pub fn sum_up_readers(&mut self, latest: Time) {
+    pub fn sum_up_readers(&mut self, latest: Time, cx: &Host) {
+        let (_, later, noted_at) = self.recent_stamps;
+        if cx.clock.now >= noted_at + cx.timers.failover {
+            self.recent_stamps = (later, latest, cx.clock.now);
+        }
         let all = || self.members.values().map(|member| &member.readers);
         let horizon = all().map(|readers| readers.horizon).min().unwrap_or(latest);
+        // One program that holds the horizon back must not cost the others' readers their pins.
+        let lists_later = cx.identity.note.level.written >= Level::FOURTH;
+        let below = if lists_later { horizon.max(self.recent_stamps.0) } else { horizon };
         let mut older: Vec<Time> =
-            all().flat_map(|readers| &readers.older).copied().filter(|&s| s < horizon).collect();
+            all().flat_map(|readers| &readers.older).copied().filter(|&s| s < below).collect();
         older.sort_unstable();
         older.dedup();
         self.readers = Readers { horizon, older };

@@ -224,13 +224,21 @@ pub struct Beat {
 pub struct Readers {
     /// Every open or future read-only try reads at or after this time, or at one of `older`.
     pub horizon: Time,
-    /// Ascending, and all before the horizon.
+    /// Ascending. Those from the horizon on are listed only while a program holds that back, so that a home that is short of memory
+    /// keeps their versions all the same. A pulse has those from level 4 on.
     pub older: Vec<Time>,
 }
 
 impl Readers {
     /// Stamps listed one by one in a beat. With more readers than that, the horizon waits for them.
     pub const MAX_OLDER: usize = 256;
+    /// With those from the horizon on.
+    pub const MAX_LISTED: usize = 2 * Readers::MAX_OLDER;
+
+    /// No read-only try reads before this.
+    pub fn oldest(&self) -> Time {
+        self.older.first().map_or(self.horizon, |&first| first.min(self.horizon))
+    }
 }
 
 /// A node's sign of life.
@@ -248,7 +256,7 @@ pub struct Report {
     pub has_room: bool,
     /// How large a further replica could be.
     pub free_pages: u64,
-    /// See [`Fullness::is_full_of_outcomes`](crate::room::Fullness::is_full_of_outcomes). From level 2, a node without room also says
+    /// Outcomes have [taken it past its limit](crate::room::Fullness::BARS_PROGRAMS_AT_PERCENT). From level 2, a node without room also says
     /// this once the rest of its log is kept for backups.
     pub is_full_of_outcomes: bool,
     /// See [`Condition::fit`](super::Condition::fit). No replica is made a voter while its node is not.

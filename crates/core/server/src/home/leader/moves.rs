@@ -506,7 +506,7 @@ impl Moves {
 
     /// Drops the pages of given slots that no reader can need any more.
     pub fn purge_given(&self, readers: &Readers, log: &mut Unapplied, state: &State, cx: &Host) {
-        let oldest = readers.older.first().map_or(readers.horizon, |&oldest| oldest);
+        let oldest = readers.oldest();
         for (slot, ownership) in state.books.ownership_table.changed() {
             if let Ownership::Given { by_move, since, kept: true, .. } = ownership
                 && oldest >= since
