@@ -518,6 +518,7 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         match percent {
             ..WARN_AT_PERCENT => {}
             _ if what == "disk" && status.disk_low => {}
+            _ if what == "memory" && is_full_of_outcomes => {}
             WARN_AT_PERCENT..100 => {
                 impairments.push(format!("its data takes {percent}% of what its {what} can hold"))
             }
@@ -526,9 +527,10 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         }
     }
     if is_full_of_outcomes {
-        impairments.push(
-            "the outcomes of past programs have filled its memory, so only a backup can attach, and no program can rejoin: give it more, or stop it if its groups can do without it".into(),
-        );
+        impairments.push(format!(
+            "the outcomes of past programs and sections have filled its memory for up to a day, so {}: give it more, or stop it if its groups can do without it",
+            refused_for_outcomes(memory_percent)
+        ));
     }
     if unhoused_replicas > 0 {
         impairments
@@ -545,6 +547,19 @@ fn impairments(status: &NodeStatus) -> Option<String> {
         impairments.push(format!("it keeps {bytes} of damaged files until they are repaired"));
     }
     (!impairments.is_empty()).then(|| impairments.join("; "))
+}
+
+/// What a node that is full of outcomes turns down.
+pub(crate) fn refused_for_outcomes(memory_percent: u32) -> &'static str {
+    match memory_percent {
+        ..100 => "sections that take their ids are refused",
+        100..Fullness::BARS_PROGRAMS_AT_PERCENT => {
+            "new pages are refused, and sections that take their ids may be"
+        }
+        _ => {
+            "only a backup can attach or rejoin, new pages are refused, and sections that take their ids may be"
+        }
+    }
 }
 
 impl Group {

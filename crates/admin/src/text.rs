@@ -91,14 +91,18 @@ impl Status {
 
     /// What programs are refused for want of room, if anything, and what to do about it.
     fn refusal(&self) -> Option<String> {
-        let is_full_of_outcomes = |node: &crate::Node| node.fullness.is_some_and(|it| it.is_full_of_outcomes);
-        if !self.full_homes.is_empty() {
+        let full_of_outcomes =
+            self.nodes.iter().filter_map(|node| node.fullness).filter(|it| it.is_full_of_outcomes);
+        if let Some(percent) = full_of_outcomes.map(|it| it.memory_percent).max() {
+            Some(format!(
+                "outcomes fill some nodes, so {}. Give the nodes below more memory.",
+                crate::status::refused_for_outcomes(percent)
+            ))
+        } else if !self.full_homes.is_empty() {
             let (full, all) = (self.full_homes.len(), self.homes.len());
             Some(format!(
                 "{full} of {all} homes refuse writes. Make room on the nodes, free some data, or add nodes."
             ))
-        } else if self.nodes.iter().any(is_full_of_outcomes) {
-            Some("no program can attach. Give the nodes below more memory.".into())
         } else {
             let percent = self.allocated_bytes? * 100 / self.space_bytes;
             let advice = "Free some blocks, or run `holdfast grow`.";

@@ -263,6 +263,11 @@ impl Pager {
         self.spills.push((Arc::downgrade(port), file));
     }
 
+    /// All such files.
+    pub fn spills(&self) -> Vec<FileId> {
+        self.spills.iter().map(|&(_, file)| file).collect()
+    }
+
     /// Whether the store has such a file.
     pub fn has_spill_of(&self, port: &Port) -> bool {
         self.spills.iter().any(|&(_, file)| port.residency().base == Some(file))

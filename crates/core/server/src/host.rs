@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub founding_level: Level,
     pub lease: HeldLease,
     pub version_budgets: VersionBudgets,
+    /// Each leader's share of the memory for its feed.
+    pub feed_bytes: usize,
     pub stamp_ages: StampAges,
     pub graveyard: Graveyard,
     pub pager: Pager,
@@ -54,6 +56,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared {
         founding_level: config.levels.newest,
+        feed_bytes: feed_bytes(&config, 1),
         config,
         is_salvage: false,
         lease: HeldLease::default(),
@@ -118,6 +121,11 @@ impl StampAges {
 /// Each replica's share of the memory for the log.
 pub(crate) fn log_budget_bytes(config: &Config, replicas: usize) -> usize {
     config.memory_budget_bytes / 4 / replicas
+}
+
+/// What the feed of each of so many leaders may take.
+pub(crate) fn feed_bytes(config: &Config, leaders: usize) -> usize {
+    config.memory_budget_bytes / 8 / leaders.max(1)
 }
 
 /// How much of its log a follower applies at a time.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::GroupId;
+use crate::disk::FileId;
+use crate::ids::{Age, GroupId};
 
 /// What one replica's checkpoint takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +30,10 @@ pub struct Demand {
     pub shrunken: Option<GroupId>,
     /// The data of all the entries that the node had logged by then, since it started.
     pub logged_bytes: u64,
+    /// With more data than this, a replay may have to spill all of it. None if no page may be cold.
+    pub spills_above_bytes: Option<u64>,
+    /// The spills that pages are read from. Each stays until its home has a new base.
+    pub spills: Vec<FileId>,
 }
 
 /// The lasting size of some replicas.
@@ -83,6 +88,8 @@ pub struct DiskRoom {
     pub last_segment_bytes: u64,
     /// How large a checkpoint could be, if it took all that is free.
     pub checkpoint_bytes: u64,
+    /// What all spills together may take, and leave room for the checkpoints that replace them.
+    pub spill_bytes: u64,
     /// The unit of the margins: a thirty-second of the disk, within bounds.
     pub slack_bytes: u64,
     /// A write is waiting, and no checkpoint is going to free more room for it.
@@ -136,6 +143,17 @@ pub enum RoomNote {
     /// From a replica that has no room for its leader's claim, or whose full disk has only its last segment left. It takes no
     /// writes, and no copy.
     Unhoused,
+    /// From level 4, in place of [`RoomNote::Claim`] while a section waits for more pages.
+    Wish {
+        /// What the group needs.
+        claim: Claim,
+        /// The receiver does not vote, so it need not stretch its limits.
+        to_learner: bool,
+        /// The one that waits. It may do so at several of the receiver's homes, and needs its room at all of them at once.
+        section: Age,
+    },
+    /// From level 4, in place of [`RoomNote::Quota`] from a node that has no room for the outcome of another try whose id was taken.
+    FullOfNames(Quota),
 }
 
 /// How full a node is, for the operator.
@@ -149,6 +167,12 @@ pub struct Fullness {
     pub unhoused_replicas: u32,
     /// How large a further replica could be, at least.
     pub free_pages: u64,
-    /// What it keeps of the programs that have run has taken it past its memory limit, so the root admits no more of them.
+    /// The outcomes of past tries fill its memory, so its homes take no new pages, or no try whose id was taken. From
+    /// [`Fullness::BARS_PROGRAMS_AT_PERCENT`] on, the root admits no more programs either.
     pub is_full_of_outcomes: bool,
+}
+
+impl Fullness {
+    /// Outcomes may take a node this far past its limit, so that programs can come and free some pages.
+    pub const BARS_PROGRAMS_AT_PERCENT: u32 = 106;
 }

@@ -23,6 +23,8 @@ const LEAST_SEGMENTS: u64 = 4;
 const URGENT_PERCENT: u64 = 90;
 /// What the data must leave beside its footprint, in slacks: two for the reserve, and three for the shortest logs.
 const SLACKS_BESIDE_DATA: u64 = 5;
+/// A log leaves room for a replay's spills as far as it can still be this many times its data.
+const LOG_BESIDE_SPILLS: u64 = 2;
 /// The protocol's pace in a hurry. It only decides how early a log that is short of room is slowed down.
 const CHECKPOINT_BYTES_PER_S: u128 = 400 << 20;
 
@@ -162,6 +164,12 @@ impl Budget {
 
         let Forecast { data_bytes, growth_bytes, next_checkpoint_bytes, footprint } =
             Forecast::new(ledger, slack_bytes, streaming);
+        // A replay can write no checkpoint, so what it logs meanwhile must leave the room for spills.
+        let may_spill = ledger.demand.spills_above_bytes.is_some_and(|bytes| data_bytes > bytes);
+        let spill_bytes = if may_spill { data_bytes } else { 0 };
+        let unspilled_bytes =
+            if ledger.is_replaying { spill_bytes.saturating_sub(ledger.spilled_bytes()) } else { 0 };
+        let growth_bytes = growth_bytes + unspilled_bytes;
         let percent = if neighbours.is_empty() { LONG_PERCENT } else { shared_percent };
         let usual_log_bytes = data_bytes * percent / 100;
         let following = usual_log_bytes.max(config.least_limit_bytes);
@@ -187,6 +195,7 @@ impl Budget {
             !neighbours.is_empty() && unused < all_wishes + next_checkpoints().sum::<u64>() + slack_bytes;
         let share = wished_log_bytes as f64 / all_wishes as f64;
         let fitting = (unused.saturating_sub(reserve_bytes) as f64 * share) as u64;
+        let fitting = fitting.saturating_sub(spill_bytes).max(fitting.min(LOG_BESIDE_SPILLS * data_bytes));
         let least_log_bytes = LEAST_SEGMENTS * config.min_segment_bytes;
         let limit_bytes = wished_log_bytes.min(fitting).max(least_log_bytes);
 
@@ -279,6 +288,8 @@ impl Budget {
                 .or(ledger.written.back())
                 .map_or(0, |it| it.bytes),
             checkpoint_bytes: self.own_room_bytes,
+            spill_bytes: (self.own_room_bytes + ledger.spilled_bytes())
+                .saturating_sub(self.note.footprint.largest_bytes + self.slack_bytes / 2),
             slack_bytes: self.slack_bytes,
             is_trimmed: ledger.demand.wanted_bytes > 0 && is_trimmed,
         }

@@ -132,9 +132,13 @@ impl Ledger {
         base.file().and_then(|file| self.checkpoint_bytes.get(&file)).copied().unwrap_or(0)
     }
 
-    /// The checkpoint files that no base names: unfinished or obsolete.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.demand.spills.iter().filter_map(|file| self.checkpoint_bytes.get(file)).sum()
+    }
+
+    /// The checkpoint files that no base names, and that are no spills: unfinished or obsolete.
     pub fn unnamed_checkpoint_bytes(&self) -> u64 {
-        let named = self.catalogue.all().map(|base| self.bytes_of(base)).sum();
+        let named = self.catalogue.all().map(|base| self.bytes_of(base)).sum::<u64>() + self.spilled_bytes();
         self.checkpoint_bytes.values().sum::<u64>().saturating_sub(named)
     }
 

@@ -235,7 +235,17 @@ impl Storage {
 fn lend(directory: &Directory, ledger: &SharedLedger) -> LentDisk {
     let mut checkpoints = Checkpoints::new(directory.clone(), ledger.clone());
     let page_reader = PageReader::new(directory.clone(), ledger.clone());
+    let (directory, ledger) = (directory.clone(), ledger.clone());
+    // Spills go only when checkpoints replace them, so they must leave room for the largest.
+    let leaves_room = move || {
+        let largest_bytes = ledger.lock().checkpoint_bytes.values().copied().max().unwrap_or(0);
+        directory.disk.free_bytes().is_ok_and(|free_bytes| free_bytes > largest_bytes + largest_bytes / 8)
+    };
     Box::new(move |op| match op {
+        DiskOp::Seal { file } if !leaves_room() => {
+            _ = checkpoints.perform(DiskOp::Discard { file });
+            Some(DiskEvent::FileFailed { file })
+        }
         DiskOp::Chunk { file, .. } | DiskOp::Seal { file } | DiskOp::Discard { file } => {
             checkpoints.perform(op).unwrap_or_else(|error| {
                 tracing::warn!(%error, "the start cannot spill pages");

@@ -370,3 +370,26 @@ fn the_calls_that_wait_are_within_the_budget() {
         assert!(bytes <= SMALL_BUDGET_BYTES, "{bytes} bytes are beyond the budget");
     });
 }
+
+#[test]
+fn reads_of_unwritten_pages_take_no_more_than_the_budget() {
+    const PAGES: u64 = 40_000;
+    let [few, many] = [100, PAGES].map(|different| {
+        let setup = Setup { memory_budget_bytes: SMALL_BUDGET_BYTES as usize, ..Setup::new(1, 2, 1) };
+        let mut world = World::new(setup, 1);
+        world.oracle = None;
+        assert!(world.run_until(20 * SECOND, World::is_whole));
+        let peer = joined(&mut world);
+        for thread in 0..40 {
+            world.spawn(peer, async move |program| {
+                for nth in (thread..PAGES).step_by(40) {
+                    let mut attempt = program.begin(Mode::ReadOnly);
+                    attempt.read(nth % different * 7 * PAGE_BYTES as u64, &mut [0; 8]).await.unwrap();
+                }
+            });
+        }
+        assert!(world.run_until(60 * SECOND, World::is_idle));
+        weigh(&mut world, Peer::Node(0))
+    });
+    assert!(many - few < SMALL_BUDGET_BYTES / 4, "{} bytes", many - few);
+}

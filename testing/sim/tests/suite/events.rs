@@ -16,7 +16,7 @@ use holdfast_wire::time::Reading;
 use holdfast_wire::voucher::Voucher;
 use holdfast_wire::{HomeId, Message, Time};
 
-fn request_in(envelope: &Envelope) -> Option<&HomeRequest> {
+pub fn request_in(envelope: &Envelope) -> Option<&HomeRequest> {
     let Message::ToHome(_, request, _) = &envelope.message else { return None };
     Some(request)
 }

@@ -16,8 +16,9 @@ mod paging;
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::disk::Entry;
+use holdfast_wire::disk::{Entry, FileId};
 use holdfast_wire::ids::{Age, GroupId};
+use holdfast_wire::levels::Level;
 use holdfast_wire::room::{Claim, Demand, DiskRoom, Footprint, Fullness, Quota, RoomNote, Size};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::Setback;
@@ -38,8 +39,10 @@ const TOLERATED_FREED_ONE_IN: u64 = 16;
 /// Outcomes may take this fraction of the limit, or the least below, however full the node is.
 const OUTCOMES_ONE_IN: u64 = 8;
 const LEAST_OUTCOMES_BYTES: u64 = 64 << 10;
-/// Once the node is full they may add this fraction more, so that programs can come and free some pages.
-const OUTCOMES_PAST_FULL_ONE_IN: u64 = 16;
+/// Tries whose ids were taken have this fraction of it, or the same least, whatever else fills the node. So they can free some pages.
+const NAMES_ONE_IN: u64 = 32;
+/// Beyond that they leave this fraction of the limit to the pages, however few there are.
+const BESIDE_OUTCOMES_ONE_IN: u64 = 4;
 /// A disk that the data has filled leaves its log three times the [slack](DiskRoom::slack_bytes).
 const AMPLE_SLACKS: u64 = 4;
 
@@ -52,6 +55,8 @@ pub struct Bulk {
     pub books_memory_bytes: u64,
     /// The part of that which is the outcomes of programs' tries and calls.
     pub outcomes_memory_bytes: u64,
+    /// The part of those which is kept for tries whose ids were taken.
+    pub names_memory_bytes: u64,
     /// The books in a checkpoint.
     pub books_disk_bytes: u64,
     /// What a checkpoint would take besides, for tries that are under way.
@@ -118,6 +123,8 @@ struct Need {
     bulk: Bulk,
     /// As far as this node has room for it.
     claim: Claim,
+    /// The section that its wanted pages are for. None for a part of a slot, or if its leader does not say.
+    wisher: Option<Age>,
     is_unhoused: bool,
     /// The pages that it lacks come by a copy, and so need no memory of their own.
     is_copied: bool,
@@ -148,6 +155,20 @@ impl Need {
     }
 }
 
+/// The new pages that one section waits for at this node.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wish {
+    section: Option<Age>,
+    pages: u64,
+    homes: u64,
+}
+
+impl Wish {
+    fn includes(&self, need: &Need) -> bool {
+        need.claim.wanted_pages > 0 && need.wisher == self.section
+    }
+}
+
 /// The sums over all needs.
 #[derive(Debug, Default)]
 struct Totals {
@@ -155,9 +176,12 @@ struct Totals {
     /// The part of those that entries have yet to make.
     promised_pages: u64,
     wanted_pages: u64,
+    /// If not all that is wanted fits at once, this comes first. All nodes rank the sections alike, so none waits for another in a circle.
+    oldest_wish: Wish,
     freed_pages: u64,
     books_memory_bytes: u64,
     outcomes_memory_bytes: u64,
+    names_memory_bytes: u64,
     footprint: Footprint,
 }
 
@@ -322,7 +346,16 @@ impl Room {
             self.totals.freed_pages += need.freed_pages();
             self.totals.books_memory_bytes += need.bulk.books_memory_bytes;
             self.totals.outcomes_memory_bytes += need.bulk.outcomes_memory_bytes;
+            self.totals.names_memory_bytes += need.bulk.names_memory_bytes;
             self.totals.footprint = self.totals.footprint.with(need.disk_bytes());
+            let oldest = &mut self.totals.oldest_wish;
+            if need.claim.wanted_pages > 0 && (oldest.homes == 0 || need.wisher < oldest.section) {
+                *oldest = Wish { section: need.wisher, ..Wish::default() };
+            }
+            if oldest.includes(need) {
+                oldest.pages += need.claim.wanted_pages;
+                oldest.homes += 1;
+            }
         }
     }
 
@@ -337,9 +370,8 @@ impl Room {
         self.first_in_line.take_if(|first| first.section == section);
     }
 
-    /// From the group's leader here, which holds these pages or has promised them.
     #[inline]
-    pub fn set_claim(&mut self, group: GroupId, claim: Claim) {
+    fn set_claim(&mut self, group: GroupId, claim: Claim) {
         let need = self.needs.entry(group).or_default();
         need.is_unhoused = false;
         if std::mem::replace(&mut need.claim, claim) != claim {
@@ -347,7 +379,16 @@ impl Room {
         }
     }
 
-    fn demand(&self, logged_bytes: u64, shrunken: Option<GroupId>) -> Demand {
+    #[inline]
+    fn set_wisher(&mut self, group: GroupId, section: Option<Age>) {
+        let need = self.needs.entry(group).or_default();
+        if need.wisher != section {
+            need.wisher = section;
+            self.sum_up();
+        }
+    }
+
+    fn demand(&self, logged_bytes: u64, shrunken: Option<GroupId>, spills: Vec<FileId>) -> Demand {
         let size = |Need { bulk, .. }: &Need| {
             bulk.pages * PAGE_DISK_BYTES + bulk.books_disk_bytes + bulk.passing_disk_bytes
         };
@@ -360,6 +401,8 @@ impl Room {
             wanted_bytes: self.wanted.map_or(0, |(bytes, _)| bytes),
             shrunken,
             logged_bytes,
+            spills_above_bytes: self.spills_above_bytes(),
+            spills,
         }
     }
 
@@ -367,7 +410,7 @@ impl Room {
     pub fn fullness(&self) -> Fullness {
         let percent = |used: u64, most: u64| u32::try_from(used * 100 / most.max(1)).unwrap_or(u32::MAX);
         // One more page counts, so that a node is at 100 as soon as it refuses any.
-        let memory_bytes = (self.totals.pages + 1) * self.page_bytes() + self.totals.books_memory_bytes;
+        let memory_bytes = self.memory_bytes() + self.page_bytes();
         let of_disk = |disk: DiskRoom| {
             let bytes = self.totals.footprint.beside(disk.neighbours).bytes() as u64;
             percent(bytes + (disk.nodes + 2) * PAGE_DISK_BYTES, disk.most_footprint_bytes.max(0) as u64)
@@ -377,17 +420,34 @@ impl Room {
             disk_percent: self.disk.map_or(0, of_disk),
             unhoused_replicas: self.needs.values().filter(|need| need.is_unhoused).count() as u32,
             free_pages: self.free_pages(),
-            is_full_of_outcomes: self.is_full_of_outcomes(),
+            is_full_of_outcomes: self.refuses_names() || self.is_full_of_outcomes(100),
         }
     }
 
-    /// Whether no further epoch may begin. Each leaves a record that can never be dropped, and that no refusal of pages holds back.
-    pub fn is_full_of_outcomes(&self) -> bool {
-        let Totals { pages, books_memory_bytes, outcomes_memory_bytes, .. } = self.totals;
+    fn memory_bytes(&self) -> u64 {
+        self.totals.pages * self.page_bytes() + self.totals.books_memory_bytes
+    }
+
+    /// Whether outcomes have a good part in bringing the memory to so many hundredths of its limit.
+    fn is_full_of_outcomes(&self, percent: u32) -> bool {
         let limit_bytes = self.data_memory_bytes;
-        let excess_bytes = (pages * self.page_bytes() + books_memory_bytes).saturating_sub(limit_bytes);
-        outcomes_memory_bytes > (limit_bytes / OUTCOMES_ONE_IN).max(LEAST_OUTCOMES_BYTES)
-            && excess_bytes > limit_bytes / OUTCOMES_PAST_FULL_ONE_IN
+        self.totals.outcomes_memory_bytes > (limit_bytes / OUTCOMES_ONE_IN).max(LEAST_OUTCOMES_BYTES)
+            && self.memory_bytes() * 100 / limit_bytes.max(1) >= percent.into()
+    }
+
+    /// Whether no try may commit whose id was taken. Each leaves a record for up to a day, which no refusal of pages holds back.
+    #[inline]
+    pub fn refuses_names(&self) -> bool {
+        let Totals { names_memory_bytes, outcomes_memory_bytes, .. } = self.totals;
+        let limit_bytes = self.data_memory_bytes;
+        names_memory_bytes > (limit_bytes / NAMES_ONE_IN).max(LEAST_OUTCOMES_BYTES)
+            && (outcomes_memory_bytes > limit_bytes - limit_bytes / BESIDE_OUTCOMES_ONE_IN
+                || self.is_full_of_outcomes(100))
+    }
+
+    /// Whether no further epoch may begin. Each leaves such a record too.
+    pub fn bars_programs(&self) -> bool {
+        self.is_full_of_outcomes(Fullness::BARS_PROGRAMS_AT_PERCENT)
     }
 
     /// How large a further replica could be, at least.
@@ -397,7 +457,7 @@ impl Room {
     }
 
     /// What the books leave of the memory for data.
-    pub fn bytes_for_pages(&self) -> u64 {
+    fn bytes_for_pages(&self) -> u64 {
         self.data_memory_bytes.saturating_sub(self.totals.books_memory_bytes)
     }
 
@@ -461,9 +521,13 @@ fn entry_cost_bytes(bytes: u64, disk: &DiskRoom) -> i64 {
 
 impl<S> Host<S> {
     /// What storage must know, by the last [measurement](Room::measure).
-    pub fn demand(&self) -> Demand {
+    pub fn demand(&self, spills: Vec<FileId>) -> Demand {
         let least_pages = (self.budget.doubled_bytes / PAGE_BYTES) as u64;
-        self.room.demand(self.disk.logged_bytes(), self.room.fold().or(self.room.shrunken(least_pages)))
+        self.room.demand(
+            self.disk.logged_bytes(),
+            self.room.fold().or(self.room.shrunken(least_pages)),
+            spills,
+        )
     }
 
     /// How many bytes of undecided tries one group may have.
@@ -488,15 +552,21 @@ impl<S> Host<S> {
         let share = free_pages / replicas;
         let all_wanted = room.totals.wanted_pages;
         let most = free_pages.saturating_sub(all_wanted - need.claim.wanted_pages).max(share);
-        let most = room.most_at_once(need).map_or(most, |pages| most.min(pages));
         // A failed disk writes no checkpoint, so nobody waits for one there. The replica stays behind instead.
         let has_failed = self.health.disk_low || self.health.checkpoints_hang;
         let withheld_pages = if has_failed { 0 } else { room.withheld_pages(need) };
         let at_once = free_pages.min(room.free_memory_pages().saturating_sub(withheld_pages));
         let at_once = at_once.min(room.ready_pages(has_failed));
-        let ready = at_once
-            .checked_sub(all_wanted)
-            .map_or(at_once / replicas, |rest| need.claim.wanted_pages + rest / replicas);
+        let oldest = room.totals.oldest_wish;
+        let (granted_here, granted) = match at_once {
+            _ if all_wanted <= at_once => (need.claim.wanted_pages, all_wanted),
+            _ if oldest.pages > at_once => (0, 0),
+            _ if oldest.includes(need) => (need.claim.wanted_pages, oldest.pages),
+            _ => (0, oldest.pages),
+        };
+        let ready = granted_here + (at_once - granted) / replicas;
+        let most =
+            room.most_at_once(need).filter(|_| granted_here == 0).map_or(most, |pages| most.min(pages));
         (share < PLENTY_PAGES)
             .then(|| Quota { most_pages: need.pages() + most, ready_pages: need.pages() + ready })
     }
@@ -511,11 +581,29 @@ impl<S> Host<S> {
     /// What goes with each message of this node's replica of the group.
     pub(crate) fn room_note(&self, group: GroupId, is_leader: bool, to_learner: bool) -> RoomNote {
         match self.room.needs.get(&group) {
+            Some(&Need { claim, wisher: Some(section), .. }) if is_leader => {
+                RoomNote::Wish { claim, to_learner, section }
+            }
             Some(need) if is_leader => RoomNote::Claim { claim: need.claim, to_learner },
             Some(need) if need.is_unhoused => RoomNote::Unhoused,
             _ if !is_leader && self.is_log_closed_to(LogUse::Tries) => RoomNote::Unhoused,
+            _ if self.room.refuses_names() && self.writes_fourth_level() => {
+                self.quota(group).map_or(RoomNote::Nothing, RoomNote::FullOfNames)
+            }
             _ => self.quota(group).map_or(RoomNote::Nothing, RoomNote::Quota),
         }
+    }
+
+    #[inline]
+    fn writes_fourth_level(&self) -> bool {
+        self.identity.note.level.written >= Level::FOURTH
+    }
+
+    /// From the group's leader here, which holds these pages or has promised them. `wisher` is the section that wants more.
+    #[inline]
+    pub fn announce_claim(&mut self, group: GroupId, claim: Claim, wisher: Option<Age>) {
+        self.room.set_wisher(group, wisher.filter(|_| self.writes_fourth_level()));
+        self.room.set_claim(group, claim);
     }
 
     /// Whether the disk is too full for this replica to write to it. Damaged files may be what fills it, and they go only once
@@ -700,7 +788,12 @@ impl<S> Host<S> {
 
     /// Whether a follower has room for what its leader sends.
     pub(crate) fn follow_claim(&mut self, group: GroupId, note: RoomNote, entry_bytes: u64) -> bool {
-        let RoomNote::Claim { claim, to_learner } = note else { return true };
+        let (claim, to_learner, wisher) = match note {
+            RoomNote::Claim { claim, to_learner } => (claim, to_learner, None),
+            RoomNote::Wish { claim, to_learner, section } => (claim, to_learner, Some(section)),
+            _ => return true,
+        };
+        self.room.set_wisher(group, wisher);
         let taker = if to_learner { Taker::Learner } else { Taker::Essential };
         let in_memory = self.room.check_memory(group, claim.pages, taker);
         let taken = in_memory.and_then(|_| {

@@ -253,6 +253,11 @@ impl Ledgers {
             + self.salts.weight()
     }
 
+    /// The part of that which is kept for tries whose ids were taken.
+    pub fn names_weight(&self) -> Weight {
+        self.salts.weight()
+    }
+
     /// An epoch that has certainly begun, and a late one. Any may be named in a prepare, but acknowledgements are logged, and ledgers
     /// packed, only for those that a view has shown.
     pub fn late_epoch(&self) -> Epoch {

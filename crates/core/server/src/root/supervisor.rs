@@ -205,7 +205,7 @@ impl Supervisor {
             let mut groups = cx.view.groups().map(|(_, it)| &it.members).filter(|it| it.contains(&node));
             groups.any(|members| members.iter().filter(has_room).count() <= members.len() / 2)
         };
-        !cx.room.is_full_of_outcomes()
+        !cx.room.bars_programs()
             && self.nodes.iter().all(|(&node, it)| {
                 !it.is_full_of_outcomes || self.is_silent(node, cx) || !it.has_room && !is_needed(node)
             })

@@ -6,7 +6,11 @@
 
 use holdfast_wire::ids::GroupId;
 
-use super::{Need, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
+use super::{Need, PAGE_DISK_BYTES, PAGE_MEMORY_BYTES, Room, Shortage, Taker};
+
+/// Pages in memory may take this fraction of the limit, however much the books do. Otherwise no overwrite would fit, and no entry
+/// that makes the books smaller.
+const LEAST_WORKING_ONE_IN: u64 = 16;
 
 /// What the node has made of its stores' figures, at the last tick.
 #[derive(Clone, Copy, Debug)]
@@ -34,15 +38,25 @@ impl Room {
         self.paging = paging;
     }
 
+    /// What the pages' records, the dirt and the cache share.
+    pub fn working_bytes(&self) -> u64 {
+        self.bytes_for_pages().max(self.data_memory_bytes / LEAST_WORKING_ONE_IN)
+    }
+
     /// Whether the pages that are held, promised or wanted would take more than this much of the memory, if all were warm.
     pub fn would_fill(&self, percent: u64) -> bool {
         (self.totals.pages + self.totals.wanted_pages) * PAGE_MEMORY_BYTES
-            > self.bytes_for_pages() / 100 * percent
+            > self.working_bytes() / 100 * percent
     }
 
     /// Whether it is time to find out how quickly the disk reads.
     pub fn needs_disk_measured(&self) -> bool {
         self.awaits_measure || self.would_fill(50)
+    }
+
+    /// Whether the disk holds spills of so many pages in all.
+    pub fn holds_spills(&self, pages: u64) -> bool {
+        self.disk.is_none_or(|disk| pages * PAGE_DISK_BYTES <= disk.spill_bytes)
     }
 
     /// What the new pages that are promised or wanted will pin.
@@ -80,7 +94,7 @@ impl Room {
 
     /// The part of so many pages that the memory could hold, if all the node's pages had the same share.
     #[inline]
-    pub(crate) fn warm_share(&self, pages: u64) -> u64 {
+    pub fn warm_share(&self, pages: u64) -> u64 {
         match self.paging {
             Some(_) if self.totals.pages > self.most_warm_pages() => {
                 (u128::from(pages) * u128::from(self.most_warm_pages()) / u128::from(self.totals.pages))
@@ -111,9 +125,13 @@ impl Room {
         self.paging?.fold
     }
 
+    pub(super) fn spills_above_bytes(&self) -> Option<u64> {
+        self.paging.map(|_| self.most_warm_pages() / 4 * 3 * PAGE_DISK_BYTES)
+    }
+
     #[inline]
     fn most_warm_pages(&self) -> u64 {
-        self.bytes_for_pages() / PAGE_MEMORY_BYTES
+        self.working_bytes() / PAGE_MEMORY_BYTES
     }
 
     /// How many new pages can be promised now. On a disk that `has_failed` no fold comes, and the replica stays behind instead.
@@ -121,15 +139,23 @@ impl Room {
     pub(super) fn ready_pages(&self, has_failed: bool) -> u64 {
         let stays_behind = |paging: &Paging| has_failed || (paging.is_replaying && self.would_fill(100));
         let Some(paging) = self.paging.filter(|paging| !stays_behind(paging)) else { return u64::MAX };
-        let spare_pages = self.bytes_for_pages().saturating_sub(paging.pinned_bytes) / PAGE_MEMORY_BYTES;
-        let ready = spare_pages.saturating_sub(self.totals.promised_pages);
+        let ready = self.unpinned_pages(&paging).saturating_sub(self.totals.promised_pages);
         if paging.is_measured { ready } else { ready.min(self.free_warm_pages()) }
     }
 
-    /// Set if a try waits for more new pages than any fold could make room for.
+    fn unpinned_pages(&self, paging: &Paging) -> u64 {
+        self.working_bytes().saturating_sub(paging.pinned_bytes) / PAGE_MEMORY_BYTES
+    }
+
+    /// Set if a try waits for more new pages than any fold could make room for, here or at all of the node's homes together.
+    /// The homes where it wants more than their part refuse it.
     pub(super) fn most_at_once(&self, need: &Need) -> Option<u64> {
-        let most_pages = self.free_warm_pages().max(self.most_warm_pages() / 2);
-        (self.paging.is_some() && need.claim.wanted_pages > most_pages).then_some(most_pages)
+        let paging = self.paging.as_ref().filter(|_| need.claim.wanted_pages > 0)?;
+        let after_folds = if paging.is_dirty { u64::MAX } else { self.unpinned_pages(paging) };
+        let most_pages = self.free_warm_pages().min(after_folds).max(self.most_warm_pages() / 2);
+        let wish = self.totals.oldest_wish;
+        let homes = if wish.includes(need) && wish.pages > most_pages { wish.homes } else { 1 };
+        Some(most_pages / homes).filter(|&part| need.claim.wanted_pages > part)
     }
 
     pub(super) fn check_measured(&mut self, more_pages: u64, taker: Taker) -> Result<(), Shortage> {
@@ -144,7 +170,7 @@ impl Room {
 
     /// What a follower may pin. Quotas are given out a round trip ahead, so that is somewhat past the limit.
     fn most_pinned_bytes(&self) -> u64 {
-        self.bytes_for_pages().saturating_add(self.bytes_for_pages() / 8)
+        self.working_bytes().saturating_add(self.working_bytes() / 8)
     }
 
     /// Whether no entry can be taken until a fold has ended.
@@ -153,7 +179,7 @@ impl Room {
         self.paging.is_some_and(|Paging { is_dirty, pinned_bytes, .. }| {
             is_dirty
                 && pinned_bytes
-                    > if taker == Taker::Writer { self.bytes_for_pages() } else { self.most_pinned_bytes() }
+                    > if taker == Taker::Writer { self.working_bytes() } else { self.most_pinned_bytes() }
         })
     }
 
@@ -164,7 +190,7 @@ impl Room {
         match fold {
             _ if more_bytes == 0 || pinned_bytes + more_bytes <= self.most_pinned_bytes() => Ok(()),
             _ if is_replaying && self.free_warm_pages() == 0 => Err(Shortage::Passing),
-            Some(_) if more_bytes < self.bytes_for_pages() / 2 => Err(Shortage::Passing),
+            Some(_) if more_bytes < self.working_bytes() / 2 => Err(Shortage::Passing),
             _ => Err(Shortage::Lasting),
         }
     }

@@ -63,7 +63,7 @@ struct Doubt {
     awaited: BTreeSet<HomeId>,
 }
 
-/// The size that a try has waited to bring the home to.
+/// The size that a try has waited to bring the home to. Of several sections, the oldest has its wish first.
 ///
 /// A yes does not end it, since the try may yet lose at another home, and must then find its room at all of them at once.
 #[derive(Clone, Copy)]
@@ -123,7 +123,7 @@ impl Growth {
     /// Before the round's entries leave, since they take the claim along.
     pub fn announce(&mut self, tries: &Tries, pages: &PageStore, cx: &mut Host) {
         self.lapsed_wish = self.wish.take_if(|wish| cx.clock.now >= wish.until).or(self.lapsed_wish);
-        cx.room.set_claim(self.group, self.claim(tries, pages));
+        cx.announce_claim(self.group, self.claim(tries, pages), self.wish.and_then(|wish| wish.section));
         if let Some((_, section, _)) = self.first_in_line.take_if(|&mut (.., has_committed)| has_committed) {
             cx.room.leave_line(section);
         }
@@ -136,8 +136,12 @@ impl Growth {
         }
     }
 
-    pub fn tick(&mut self, tries: &Tries) {
+    pub fn tick(&mut self, tries: &Tries, cx: &Host) {
         self.doubt = Doubt::default();
+        // They matter only if they hold most of the home's share, and each may await hundreds of homes.
+        if tries.bytes() as u64 <= cx.most_undecided_bytes() / 2 {
+            return;
+        }
         for (_, open) in tries.iter().filter(|(_, open)| !open.decided) {
             if let Some(settling) = &open.settling {
                 self.doubt.bytes += open.bytes as u64;
@@ -196,7 +200,9 @@ impl Growth {
         let most_bytes = cx.most_undecided_bytes();
         let fits = tries.bytes() == 0
             || self.allows_undecided((tries.bytes() + bytes) as u64, &prepare.participants, most_bytes);
+        let is_named = prepare.witness.is_some_and(|witness| witness.is_named);
         let taken = match appetite.stores {
+            _ if is_named && leadership.refuses_names => Err(Shortage::Lasting),
             true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
             _ if leadership.out_of_log || !cx.spares_last_segment(bytes as u64) => Err(Shortage::Lasting),
             _ if !fits => Err(Shortage::Passing),
@@ -278,14 +284,25 @@ impl Growth {
         let section = prepare.map(|prepare| prepare.age);
         let pages = before.pages + new_pages;
         if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
-            self.wish.take_if(|wish| wish.pages > quota.most_pages);
+            let in_vain = self.wish.take_if(|wish| wish.pages > quota.most_pages);
             if pages > quota.most_pages {
+                // The quota may be this low only because of what that section wants at other homes.
+                if in_vain.is_some_and(|wish| wish.section != section) {
+                    return Err(Shortage::Passing);
+                }
                 if prepare.is_some() {
                     self.refused = Some((new_pages, cx.clock.now));
                 }
                 return Err(Shortage::Lasting);
             }
-            if self.wish.is_none_or(|wish| pages >= wish.pages) {
+            let gives_way = |wish: Wish| {
+                if wish.section == section {
+                    pages >= wish.pages
+                } else {
+                    section < wish.section || wish.pages <= quota.ready_pages
+                }
+            };
+            if self.wish.is_none_or(gives_way) {
                 let lapsed = self.lapsed_wish.filter(|wish| section.is_some() && wish.section == section);
                 let lasts = lapsed.map_or(cx.timers.give_up, |wish| 2 * wish.lasts);
                 self.wish = Some(Wish { pages, section, lasts, until: cx.clock.now + lasts });

@@ -10,17 +10,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, Term};
+use holdfast_wire::message::Readers;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::unapplied::Unapplied;
+use crate::config::LEAST_PAGE_BYTES;
 use crate::home::calendar::{Calendar, Progress};
 use crate::home::command::Command;
-use crate::home::state::State;
+use crate::home::state::{MARK_BYTES, State};
 use crate::host::Host;
 
 /// So few leaders cannot have lost much time between them.
 const FEW_TERMS: Term = 16;
+/// The marks of emptied pages may take this fraction of a node's memory for data, however full it is.
+const TOLERATED_MARKS_ONE_IN: u64 = 32;
+/// Or this fraction of what is free.
+const MARKS_OF_FREE_ONE_IN: u64 = 8;
 
 pub(super) struct Retention {
     /// The home's, with what this leader has yet to apply. Its time served is as of `logged_at`.
@@ -31,6 +37,8 @@ pub(super) struct Retention {
     logged_at: Now,
     /// A slow try has put the sweeps off since then.
     has_news: bool,
+    /// The horizon when an early sweep was last considered, and when that was.
+    recent: (Time, Now),
 }
 
 impl Retention {
@@ -46,6 +54,7 @@ impl Retention {
             led_from: cx.clock.now,
             logged_at: cx.clock.now,
             has_news: false,
+            recent: (Time::ZERO, cx.clock.now),
         }
     }
 
@@ -90,6 +99,31 @@ impl Retention {
         log.push_together(age, self.note(progress, cx));
         log.push(Command::Expire { live, next_epoch });
         true
+    }
+
+    /// Forgets emptied pages ahead of the next step, if their marks take the room of new ones. No reader loses by that.
+    pub fn sweep_early(
+        &mut self,
+        readers: &Readers,
+        free_pages: Option<u64>,
+        state: &State,
+        cx: &Host,
+    ) -> Option<Command> {
+        let (horizon, seen_at) = self.recent;
+        if cx.clock.now < seen_at + CHORE_INTERVAL {
+            return None;
+        }
+        self.recent = (readers.horizon, cx.clock.now);
+        let sweep_below = readers.oldest().min(horizon);
+        // As if the node's other homes had as many.
+        let marks_bytes = (state.pages.footprint().emptied * cx.budget.replica_count) as u64 * MARK_BYTES;
+        let tolerated_bytes = (free_pages? * LEAST_PAGE_BYTES / MARKS_OF_FREE_ONE_IN)
+            .max(cx.settings.data_memory_bytes / TOLERATED_MARKS_ONE_IN);
+        let is_due = marks_bytes > tolerated_bytes
+            && self.calendar.steps_without_sweep == 0
+            && sweep_below > state.pages.absent_since();
+        // No epoch is below the first, so none grows older.
+        is_due.then_some(Command::Age { live: Vec::new(), next_epoch: 0, sweep_below })
     }
 
     /// A failover loses no more than this, and a leader that has lasted logs nothing but the steps.

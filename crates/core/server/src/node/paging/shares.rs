@@ -72,7 +72,7 @@ pub(super) fn share_memory(
         cx.room.note_paging(None);
         return vec![u64::MAX; stores.len()];
     }
-    let all_bytes = cx.room.bytes_for_pages();
+    let all_bytes = cx.room.working_bytes();
     let most_cached_bytes = cx.shared.config.most_cached_bytes;
     let is_short = cx.room.would_fill(if cx.shared.pager.is_on() { 50 } else { 70 });
     let is_on =

@@ -1,5 +1,7 @@
 //! The memory of a node that replays its disk. It evicts what its checkpoints have, and [spills](super::spill) the rest if it must.
 
+use std::sync::Arc;
+
 use holdfast_pages::{PageStore, Ration, Residency};
 use holdfast_replication::host::PAGE_MEMORY_BYTES;
 use holdfast_wire::disk::DiskEvent;
@@ -93,6 +95,13 @@ impl Start {
             return fits;
         }
         let dirtiest = stores.iter_mut().max_by_key(|it| dirt_of(it)).expect("some store is dirty");
+        let pager = &cx.shared.pager;
+        let spilled =
+            pager.ports().into_iter().filter(|it| pager.has_spill_of(it) || Arc::ptr_eq(it, dirtiest.port()));
+        if !cx.room.holds_spills(spilled.map(|it| it.residency().pages).sum()) {
+            self.failed_at = Some(cx.clock.now);
+            return fits;
+        }
         self.spill = Some(Spill::begin(dirtiest, cx));
         self.advance_spill(&mut stores, cx)
     }
