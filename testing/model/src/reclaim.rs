@@ -27,6 +27,8 @@ pub enum Rule {
     MarksSpareThePage,
     /// No answer is given while a try that may commit by the question's time has locked the mark.
     AnswersAwaitLocks,
+    /// Nor while a later one has, since that may be enacted in part.
+    AnswersAwaitLaterLocks,
     /// A page stays if it was written after the free that its note names.
     NotesNameTheirFree,
 }
@@ -57,6 +59,8 @@ pub enum Change {
     SaveNoEntries,
     /// A load turns its arena into a small block.
     Publish,
+    /// A load turns its arena into a large block, which has another mark.
+    Split,
 }
 
 /// One thing that happens.
@@ -68,6 +72,8 @@ pub enum Step {
     Prepare(usize),
     /// That home makes the writes of the try that it has prepared.
     Enact(usize),
+    /// The first step of a split clears the arena's mark.
+    EnactPart,
     /// The leader finds the page dead by its entries, and asks about the mark.
     Ask,
     /// The other home finds no mark.
@@ -118,7 +124,7 @@ impl World {
         let needs = match change {
             Change::AllocSmall | Change::Cover => Owner::Nobody,
             Change::FreeSmall => Owner::Small,
-            Change::Uncover | Change::SaveNoEntries | Change::Publish => Owner::Large,
+            Change::Uncover | Change::SaveNoEntries | Change::Publish | Change::Split => Owner::Large,
             Change::Write => self.owner,
         };
         only_if(self.committing.is_none() && self.owner == needs)?;
@@ -130,6 +136,7 @@ impl World {
         let change = self.committing?;
         let homes = match change {
             Change::Write | Change::SaveNoEntries => DATA..MARKS,
+            Change::Split => MARKS..MARKS + 1,
             _ => DATA..MARKS + 1,
         };
         only_if(homes.contains(&home) && self.locks[home].is_none())?;
@@ -145,7 +152,7 @@ impl World {
                 Change::FreeSmall | Change::Uncover => (Owner::Nobody, false),
                 Change::Cover => (Owner::Large, false),
                 Change::Write => (self.owner, true),
-                Change::SaveNoEntries => (self.owner, self.is_live),
+                Change::SaveNoEntries | Change::Split => (self.owner, self.is_live),
                 Change::Publish => (Owner::Small, self.is_live),
             };
         }
@@ -157,7 +164,9 @@ impl World {
         let time = commit?;
         self.clocks[home] = self.clocks[home].max(time);
         match (home, change) {
-            (MARKS, _) => self.has_mark = change == Change::Cover,
+            (MARKS, _) | (_, Change::Split) => {
+                self.has_mark = matches!(change, Change::Cover | Change::Split)
+            }
             (_, Change::Write) => self.written_at = time,
             (_, Change::Cover | Change::Uncover) => (self.written_at, self.note) = (time, None),
             (_, Change::FreeSmall | Change::SaveNoEntries) => {
@@ -191,14 +200,21 @@ impl Scope {
             Step::Begin(change) => only_if(world.tries < self.tries).and(world.begin(change))?,
             Step::Prepare(home) => world.prepare(home)?,
             Step::Enact(home) => world.enact(home)?,
+            Step::EnactPart => {
+                world.locks[MARKS].filter(|it| it.change == Change::Split)?.commit?;
+                world.has_mark = false;
+            }
             Step::Ask => {
                 self.judge(world, world.clocks[DATA])?;
                 world.question = Some(world.clocks[DATA]);
             }
             Step::Answer => {
                 let time = world.question?;
-                let is_locked = world.locks[MARKS].is_some_and(|it| it.proposal <= time);
-                only_if(!is_locked || !self.has(Rule::AnswersAwaitLocks))?;
+                let rule = |lock: Lock| match lock.proposal <= time {
+                    true => Rule::AnswersAwaitLocks,
+                    false => Rule::AnswersAwaitLaterLocks,
+                };
+                only_if(world.locks[MARKS].is_none_or(|lock| !self.has(rule(lock))))?;
                 only_if(!world.has_mark || !self.has(Rule::MarksSpareThePage))?;
                 (world.clocks[MARKS], world.answer) = (world.clocks[MARKS].max(time), Some(time));
             }
@@ -221,9 +237,11 @@ impl Model for Scope {
 
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Change::*;
-        steps.extend([AllocSmall, FreeSmall, Cover, Uncover, Write, SaveNoEntries, Publish].map(Step::Begin));
+        steps.extend(
+            [AllocSmall, FreeSmall, Cover, Uncover, Write, SaveNoEntries, Publish, Split].map(Step::Begin),
+        );
         steps.extend([DATA, MARKS].into_iter().flat_map(|home| [Step::Prepare(home), Step::Enact(home)]));
-        steps.extend([Step::Ask, Step::Answer, Step::Zero]);
+        steps.extend([Step::EnactPart, Step::Ask, Step::Answer, Step::Zero]);
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {

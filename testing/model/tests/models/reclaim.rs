@@ -18,6 +18,7 @@ fn every_rule_is_needed() {
         Rule::AnswersAge,
         Rule::MarksSpareThePage,
         Rule::AnswersAwaitLocks,
+        Rule::AnswersAwaitLaterLocks,
         Rule::NotesNameTheirFree,
     ] {
         let found = fails(Scope { tries: TRIES, without: Some(rule) });

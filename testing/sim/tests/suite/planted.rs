@@ -110,6 +110,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::ReclaimIgnoresMarks => {
             crate::reclaim::a_page_under_a_large_block_stays_also_if_its_mark_is_at_another_home
         }
+        Bug::ReclaimTrustsLockedMarks => crate::reclaim::a_page_stays_while_a_wide_try_changes_the_marks_above_it,
         Bug::GrowthAwaitsNobody => crate::growth::nobody_allocates_in_the_new_range_until_a_paused_program_is_fenced_and_that_knows_of_it_when_it_is_back,
         Bug::SlotMovesWithPins => crate::pins::a_slot_stays_until_its_pins_have_ended,
         Bug::PinPastCeiling => crate::pins::a_deposed_leaders_pin_counts_for_nothing,

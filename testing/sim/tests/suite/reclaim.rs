@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Program};
-use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::shelves::{GRANULE, Shelves};
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::{GroupId, Peer};
@@ -218,6 +218,40 @@ pub fn a_page_under_a_large_block_stays_also_if_its_mark_is_at_another_home() {
         (0..2).for_each(|_| toggle(&mut world, a, blocks_of(2)[0], true));
         await_pages(&mut world, 0);
     }
+}
+
+/// As when a load is published: its arena's mark goes in the first step, and its block's comes in the last.
+#[test]
+pub fn a_page_stays_while_a_wide_try_changes_the_marks_above_it() {
+    (0..8).for_each(|nth| publish_after(nth * 150 * MILLI));
+}
+
+/// The leader looks at the page once, within a second or so.
+fn publish_after(pause: Micros) {
+    let (mut world, a, _) = stage_with(Setup { ops_per_step: Some(1), ..Setup::new(3, 2, 3) });
+    let (heap, block) = (Heap::of(&world), blocks_of(2)[0]);
+    let [of_run, of_band] = [0, 1].map(|level| heap.0.marks_above(block / PAGE).nth(level).unwrap());
+    let fill_arena = async move |it: &mut Try<Program>| {
+        it.write(of_band, &[1])?;
+        it.write(block, &block.to_le_bytes())?;
+        it.write(heap.entry(block), &[0; 8])
+    };
+    let publish = async move |it: &mut Try<Program>| {
+        it.write(of_band, &[0])?;
+        (0..4_000).try_for_each(|nth| it.write((6 + 2 * nth) * RUN_BYTES, &[1]))?;
+        it.write(of_run, &[1])
+    };
+    let began = world.now();
+    let loaded = world.perform(a, async move |program| {
+        run(&program, Mode::Writing, fill_arena).await?;
+        program.sleep(pause).await;
+        run(&program, Mode::Writing, publish).await
+    });
+    assert_eq!(loaded, Ok(()));
+    assert!(world.run_until(60 * SECOND, |world| status_of(world, 0).prepared == 0));
+    assert!(world.now() - began > pause + SECOND, "the steps took only {} us", world.now() - began);
+    world.run_for(2 * SECOND);
+    assert_eq!(read(&mut world, a, [block]), Ok([block]), "after a pause of {pause} us");
 }
 
 #[test]
