@@ -15,7 +15,10 @@ const MOST_SKIPPED_AT_ONCE: usize = 1024;
 /// nodes have not gone back. It goes by the log and not by the election, whose winner may die before it has logged anything.
 pub(super) fn first_change(view: &View, cx: &mut Host) -> Option<Change> {
     let is_continued = view.processes.get(&cx.me()).is_some_and(|it| it.process == cx.identity.process);
-    let is_due = !is_continued && cx.shared.config.draws_timelines && !planted(Bug::TimelineNeverChanges);
+    let is_due = view.history.is_founded()
+        && !is_continued
+        && cx.shared.config.draws_timelines
+        && !planted(Bug::TimelineNeverChanges);
     is_due.then(|| Change::Timeline(TimelineId::drawn_from(cx.random())))
 }
 
