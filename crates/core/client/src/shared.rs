@@ -209,6 +209,15 @@ impl Shared {
         self.epochs().contains(&epoch)
     }
 
+    pub(super) fn own_epochs(&self) -> BTreeSet<Epoch> {
+        self.epochs().clone()
+    }
+
+    /// The nodes have gone back, and have given the epoch to another.
+    pub(super) fn disown(&self, epoch: Epoch) {
+        self.epochs().remove(&epoch);
+    }
+
     fn epochs(&self) -> MutexGuard<'_, BTreeSet<Epoch>> {
         self.epochs.lock().unwrap_or_else(PoisonError::into_inner)
     }

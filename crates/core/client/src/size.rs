@@ -72,12 +72,23 @@ impl SpaceSize {
         self.followed.lock().unwrap_or_else(PoisonError::into_inner).reserved == Reserved::NotTheSpace
     }
 
-    /// None if the view is older than another coordinator's, and has another size.
+    /// A coordinator has taken the view of another timeline. Timelines have no order, and a node's copy may be of one that is
+    /// over. So an older version counts only if the root `is_in_it`.
+    pub(crate) fn enter(&self, view: &View, is_in_it: bool) {
+        let mut followed = self.followed.lock().unwrap_or_else(PoisonError::into_inner);
+        if view.timeline != followed.view.0 && (is_in_it || view.version > followed.view.1) {
+            followed.view = (view.timeline, view.version);
+        }
+        drop(followed);
+        self.follow(view);
+    }
+
+    /// None if the view is older than another coordinator's, or of another timeline, and has another size.
     pub(crate) fn follow(&self, view: &View) -> Option<Reserved> {
         let bytes_to = |stage| view.size.bytes_to(stage, &self.layout);
         let range = bytes_to(Stage::Address)..bytes_to(Stage::Reserve);
         let mut followed = self.followed.lock().unwrap_or_else(PoisonError::into_inner);
-        if !view.history.is_founded() || view.timeline == followed.view.0 && view.version < followed.view.1 {
+        if !view.history.is_founded() || view.timeline != followed.view.0 || view.version < followed.view.1 {
             return (range == followed.range).then_some(followed.reserved);
         }
         if range != followed.range || followed.reserved != Reserved::All {
@@ -89,5 +100,48 @@ impl SpaceSize {
             self.heap_bytes.store(bytes_to(Stage::Allocate), Release);
         }
         Some(followed.reserved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::layout::NodeInfo;
+
+    use super::*;
+
+    const FOUNDED: u64 = 1 << 30;
+    const GROWN: u64 = 4 << 30;
+
+    fn stage() -> (SpaceSize, impl Fn(u32, u64, u64) -> View) {
+        let node = NodeInfo { address: "m:7000".into(), domain: "m".into() };
+        let layout = Layout::new(vec![node], 1, 1, FOUNDED);
+        let size = SpaceSize::new(&layout, |_| Reserved::All);
+        let view = move |timeline, version, grown_bytes| {
+            let mut view = View::initial(&layout);
+            view.history = view.history.branch(1);
+            (view.timeline, view.version, view.size.grown_bytes) =
+                (TimelineId(timeline), version, grown_bytes);
+            view
+        };
+        (size, view)
+    }
+
+    #[test]
+    fn a_lane_that_has_missed_a_restart_and_a_growth_does_not_shrink_the_space() {
+        let (size, view) = stage();
+        size.enter(&view(1, 10, 0), false);
+        size.enter(&view(3, 30, GROWN), true);
+        assert_eq!(size.follow(&view(1, 10, 0)), None);
+        size.enter(&view(2, 20, 0), false);
+        assert_eq!((size.bytes(), size.heap_bytes()), (GROWN, GROWN));
+    }
+
+    #[test]
+    fn a_lane_that_has_missed_the_going_back_does_not_grow_the_space_again() {
+        let (size, view) = stage();
+        size.enter(&view(1, 30, GROWN), false);
+        size.enter(&view(2, 11, 0), true);
+        assert_eq!(size.follow(&view(1, 30, GROWN)), None);
+        assert_eq!((size.bytes(), size.heap_bytes()), (FOUNDED, FOUNDED));
     }
 }

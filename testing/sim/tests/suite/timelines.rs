@@ -154,6 +154,36 @@ fn a_program_whose_epoch_is_of_the_lost_past_gets_a_later_one() {
     }
 }
 
+/// It would sweep the other's loads, end its claims, and take its tries for its own.
+#[test]
+fn a_program_disowns_each_of_its_epochs_that_the_new_timeline_gives_to_another() {
+    let (mut world, _, _, images) = stage_images(Setup::new(5, 2, 3));
+    let late = world.attach();
+    let epochs = [(); 2].map(|()| {
+        world.resume(late);
+        assert!(world.run_until(10 * SECOND, |world| {
+            world.epoch_of(late).is_some_and(|epoch| !world.view().unwrap().is_fenced(epoch))
+        }));
+        let epoch = world.epoch_of(late).unwrap();
+        world.pause(late);
+        assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().is_fenced(epoch)));
+        epoch
+    });
+    go_back(&mut world, images);
+    await_whole(&mut world);
+    let newcomers = [(); 2].map(|()| {
+        let peer = world.attach();
+        world.perform(peer, async |program| load::join(&program).await);
+        world.epoch_of(peer).unwrap()
+    });
+    assert_eq!(newcomers, epochs);
+    world.resume(late);
+    assert_eq!(read(&mut world, late, [X, Y]), Ok([1, 1]));
+    let shared = world.perform(late, async |program| program.shared());
+    assert_eq!(epochs.map(|epoch| shared.has_had_epoch(epoch)), [false; 2]);
+    assert!(shared.has_had_epoch(shared.epoch().unwrap()));
+}
+
 #[test]
 fn a_cluster_that_is_stopped_before_its_level_is_written_gets_a_timeline() {
     let mut world = World::new(Setup::new(3, 2, 3), 1);

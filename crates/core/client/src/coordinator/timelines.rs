@@ -5,12 +5,14 @@
 //! tries, settles its commits, and begins with an empty cache. It keeps its epoch if the new view has that as its own.
 
 use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::Epoch;
 use holdfast_wire::message::RootReply;
 use holdfast_wire::time::Time;
 use holdfast_wire::view::{View, ViewUpdate};
 use holdfast_wire::voucher::Voucher;
 
 use super::Coordinator;
+use crate::buffers::take_where;
 use crate::port::Failure;
 
 /// The root's leader has spoken in another timeline, and had got as far as `time`.
@@ -62,9 +64,12 @@ impl<T> Coordinator<T> {
         let holder = |view: &View| Some(view.computes.get(&self.membership.epoch()?)?.peer);
         let loses_epoch = self.membership.epoch().is_some()
             && holder(&view).is_none_or(|it| Some(it) != holder(self.view()));
-        if loses_epoch {
-            self.lost_epoch = self.membership.epoch().zip(holder(self.view()));
-        }
+        let kept = self.membership.epoch().filter(|_| !loses_epoch);
+        let name_in =
+            |epoch| self.view().computes.get(&epoch).map_or(self.membership.voice().name, |it| it.peer);
+        let lost = self.shared.own_epochs().into_iter().filter(|&it| Some(it) != kept && !view.is_fenced(it));
+        self.lost_epochs = lost.map(|epoch| (epoch, name_in(epoch))).collect();
+        self.shared.size.enter(&view, rumour.is_some());
 
         self.router.enter_timeline(view, self.first_cache.for_timeline(timeline), &mut self.clock);
         if let Some(Rumour { time, voucher }) = rumour {
@@ -74,8 +79,9 @@ impl<T> Coordinator<T> {
         if loses_epoch {
             self.membership.end_epoch(&self.clock);
         }
-        self.disown_lost_epoch();
+        self.disown_lost_epochs();
         self.end_all_tries();
+        self.tries.forget_horizon();
         for waiter in std::mem::take(&mut self.stamp_waiters) {
             self.completions.push(waiter.ticket, Err(Failure::Fenced));
         }
@@ -87,12 +93,16 @@ impl<T> Coordinator<T> {
         self.membership.beat_now(&self.clock);
     }
 
-    /// Once another program has that epoch, acknowledgements in its name would make the witnesses forget the other's outcomes.
-    pub(super) fn disown_lost_epoch(&mut self) {
-        let Some((epoch, name)) = self.lost_epoch else { return };
-        let is_anothers = self.view().computes.get(&epoch).is_some_and(|holder| holder.peer != name);
-        if is_anothers && !planted(Bug::LostEpochSpokenFor) {
-            self.lost_epoch = None;
+    /// Once another program has such an epoch, acknowledgements in its name would make the witnesses forget the other's outcomes.
+    /// And the other's tries, loads and claims would pass for this one's.
+    pub(super) fn disown_lost_epochs(&mut self) {
+        let view = self.router.view();
+        let is_anothers = |&mut (epoch, name): &mut (Epoch, u64)| {
+            view.computes.get(&epoch).is_some_and(|holder| holder.peer != name)
+                && !planted(Bug::LostEpochSpokenFor)
+        };
+        for (epoch, _) in take_where(&mut self.lost_epochs, is_anothers) {
+            self.shared.disown(epoch);
             self.outcomes.disown(epoch);
             let (calls, mut around) = self.calling();
             calls.disown(epoch, &mut around);
