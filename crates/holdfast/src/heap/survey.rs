@@ -8,8 +8,8 @@ use std::cmp::max_by_key;
 use holdfast_wire::space::RUN_BYTES;
 
 use super::books::{
-    self, Books, CELL, COVERED_FIRST, ENTRY_BYTES, Era, FAMILY_BYTES, FAN_OUT, Family, GRANULE, Node,
-    each_entry,
+    self, Books, CELL, COVERED, COVERED_FIRST, ENTRY_BYTES, Era, FAMILY_BYTES, FAN_OUT, Family, GRANULE,
+    Node, each_entry,
 };
 use super::memory::{Bytes, Memory, Sight, len_of};
 use crate::Result;
@@ -391,7 +391,7 @@ pub(crate) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64
             Some((&node, &COVERED_FIRST)) => {
                 return block_from(books, memory, books.extent(node).start).await;
             }
-            Some((&node, _)) => books.extent(node).start,
+            Some((&node, _)) => covered_from(books, memory, node).await?,
             None => match each_entry(entries).enumerate().rfind(|&(_, e)| e == 0 || books::is_start(e)) {
                 Some((nth, _)) => return block_from(books, memory, run + nth as u64 * GRANULE).await,
                 None => run,
@@ -400,4 +400,25 @@ pub(crate) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64
         at = inside_from.wrapping_sub(1);
     }
     Ok(None)
+}
+
+/// Where the nodes of this one's level begin that lie inside a block, as it does, and lead up to it.
+/// Each read takes twice as many marks as the last, so it looks no further back than the block is long.
+async fn covered_from(books: Books, memory: &mut impl Memory, mut node: Node) -> Result<u64> {
+    let before =
+        |node: &Node| match books.extent(*node).start.checked_sub(1).filter(|&at| books.covers(at))? {
+            at if node.level == 0 => Some(books.leaf(at)),
+            _ => Some(Node { index: node.index - 1, ..*node }),
+        };
+    let mut count = 1;
+    loop {
+        let nodes = Vec::from_iter(std::iter::successors(before(&node), before).take(count));
+        let ranges = Vec::from_iter(nodes.iter().map(|&node| books.mark(node)).map(|at| at..at + 1));
+        let inside = memory.read(&ranges).await?.iter().take_while(|&&mark| mark == COVERED).count();
+        node = *nodes[..inside].last().unwrap_or(&node);
+        if inside < count {
+            return Ok(books.extent(node).start);
+        }
+        count *= 2;
+    }
 }

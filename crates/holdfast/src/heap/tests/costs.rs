@@ -62,6 +62,24 @@ fn a_terabyte_costs_kilobytes() {
 }
 
 #[test]
+fn a_large_block_is_found_from_its_last_byte_in_few_round_trips() {
+    for (space_bytes, homes, len) in
+        [(1 << 36, 48, 1400 * MIB), (1 << 36, 12, 380 * MIB), (1 << 42, 256, 1 << 40)]
+    {
+        let cluster = Cluster::new(space_bytes, homes);
+        let process = cluster.process();
+        let starts =
+            [(); 2].map(|()| cluster.run(&process, |attempt| attempt.alloc(len + PAGE, None)).unwrap());
+        for start in starts {
+            let mut attempt = cluster.begin(&process);
+            let found = block_on(survey::block_at(cluster.books, &mut attempt.memory, start + len));
+            assert_eq!(found, Ok(Some(start..start + len + PAGE)));
+            assert!(attempt.memory.round_trips <= 64, "{} round trips", attempt.memory.round_trips);
+        }
+    }
+}
+
+#[test]
 fn blocks_of_one_size_fill_the_space_and_give_it_all_back() {
     for len in [16, 80, 272, 2100, 4096, 20_480, 40_960, 65_536, 102_400, MIB] {
         let cluster = Cluster::new(if len < 100 { MIB } else { 40 * MIB }, 2);
