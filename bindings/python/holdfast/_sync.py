@@ -34,7 +34,7 @@ class Lock(_Synchronizer, shows="Lock"):
     """A lock that lasts over many sections, and that a dead holder gives up."""
 
     def acquire(self, wait: float = 0, time_limit: float | None = None) -> Token | None:
-        """Takes the lock. None if another has it for all of `wait` seconds.
+        """Takes the lock. None if it has not got it within `wait` seconds.
 
         It is taken back if this program is fenced, or after `time_limit` seconds.
         """

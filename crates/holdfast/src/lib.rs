@@ -28,6 +28,7 @@ mod options;
 mod sleepers;
 mod space;
 mod stack;
+mod time_limits;
 mod typed;
 mod unsure_memory;
 mod wait;

@@ -107,6 +107,7 @@ pub async fn wait(
     timeout: Duration,
 ) -> Result<bool> {
     let queue = &queue_of(barrier)?;
+    let timeout = section.time_left(timeout);
     let (_, open) = rank_and_round(section, queue, member).await?;
     // A member that has passed the last round and ended takes nothing from those who are slower.
     if round < open {

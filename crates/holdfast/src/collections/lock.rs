@@ -14,7 +14,7 @@ pub async fn create(section: &mut AsyncSection) -> Result<Handle> {
     Ok(queue.renamed(Kind::Lock, 1))
 }
 
-/// Takes the lock, unless it stays held for all of `wait`.
+/// Takes the lock, if it can get it within `wait`.
 pub async fn acquire(
     section: &mut AsyncSection,
     lock: &Handle,

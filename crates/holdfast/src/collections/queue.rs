@@ -104,6 +104,7 @@ pub(super) async fn await_entry(
     queue: &Handle,
     timeout: Duration,
 ) -> Result<Option<Shard>> {
+    let timeout = section.time_left(timeout);
     let is_idle = !timeout.is_zero() && section.is_plain_and_unchanged();
     // A forked child's try has failed, and must take no lock.
     section.check()?;

@@ -5,6 +5,7 @@ mod faults;
 mod full;
 mod idle;
 mod sync;
+mod time_limits;
 
 use std::collections::BTreeSet;
 use std::process::Command;
