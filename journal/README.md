@@ -53,6 +53,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [forgetful-voters](decisions/forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bugs/rejected-majority.md)
 - [upgrades](decisions/upgrades.md): one level for the whole cluster, raised in two steps
 - [third-level](decisions/third-level.md): what a release that no longer speaks level 1 had to learn
+- [fourth-level](decisions/fourth-level.md): what went with level 2, and what had to stay
 - [release](decisions/release.md): what is packed, and how it is tested
 - [staging-under-load](runs/staging-under-load.md): tests of commands that failed on a crowded machine
 - [switches](decisions/switches.md): four that are off by default, and trade no speed
@@ -131,6 +132,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [runs-thousand](runs/thousand.md): where a machine's core goes among 1,000 nodes, and a faulty run there
 - [pins-on-fleet](runs/pins-on-fleet.md): pins and the new timetable on 64 machines, in turn with release 0.3.0
 - [final-clusters](runs/final-clusters.md): release 0.4 on 16, 64 and 250 machines, in turn with release 0.3.0
+- [tail-on-fleet](runs/tail-on-fleet.md): where the time went on 64 machines at 0.4.0, why a section took 15 s, and the cures that were tried
 - [where-the-time-goes](runs/where-the-time-goes.md): phases, tails and waits of the main job on 64 machines, beside the hardware's limit
 - [final-box](runs/final-box.md): release 0.4 on one machine, in turn with release 0.3.0, the baseline and the peers
 - [figures-before-0.4](runs/figures-before-0.4.md): the tables of 0.2.0, and of builds on the way to 0.4.0

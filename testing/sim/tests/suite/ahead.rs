@@ -128,6 +128,28 @@ fn a_long_scan_wins_against_a_steady_writer_in_its_midst() {
     assert!(round_trips <= 100, "{round_trips}");
 }
 
+/// Its tries have lost before they came to the scan.
+#[test]
+fn a_scan_is_read_ahead_however_often_its_section_has_lost() {
+    for (losses, is_backward) in [1, 3, 7, 12].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, a, _) = stage_with_cache(256 * MIB);
+        let round_trips = world.perform(a, async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            for _ in 0..losses {
+                get(&mut attempt, X).await?;
+                attempt.fail(Failure::Conflict(Some(X)));
+                attempt.retry().await?;
+            }
+            match is_backward {
+                true => sum(&mut attempt, lines(MIB).rev()).await?,
+                false => sum(&mut attempt, lines(MIB)).await?,
+            };
+            Ok::<_, Failure>(attempt.footprint().round_trips)
+        });
+        assert!(round_trips.is_ok_and(|count| count <= 30), "{round_trips:?} after {losses} losses");
+    }
+}
+
 #[test]
 fn a_scan_does_not_flood_a_narrow_link() {
     let (mut world, a, _) = stage_with_cache(0);

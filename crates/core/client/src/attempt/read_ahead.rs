@@ -2,7 +2,7 @@
 //!
 //! Each further miss brings twice as much as the scan has covered, within a [`Window`] that follows the link. So what is wasted is
 //! bounded by what was used. A writing try gets only lines that nobody is using, and they join its read set only if it reads them.
-//! It takes no turn and no claim for a guess, and never waits for a lock.
+//! It takes no turn and no claim for a guess, and never waits for a lock, until its section has lost twice.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -172,7 +172,7 @@ impl<P: Port> Try<P> {
         lines
     }
 
-    /// Returns a writing try's questions for the lines ahead. One that must claim adds to `claimed` those that its section has read before.
+    /// Returns a writing try's questions for the lines ahead. One that must claim adds them to `claimed` instead.
     pub(super) fn ask_ahead_of_scan(
         &mut self,
         subscriber: &mut Option<Subscriber>,
@@ -182,7 +182,6 @@ impl<P: Port> Try<P> {
         if ahead.is_empty() {
             return Vec::new();
         }
-        let may_guess = !self.history.claims_each_step();
         let (cache, mut by_home) = (&self.this.slot_map.cache, BTreeMap::<HomeId, Vec<Lines>>::new());
         *subscriber = subscriber.filter(|_| cache.has_room(ahead.len() * PAGE_BYTES));
         let subscriber = *subscriber;
@@ -190,7 +189,7 @@ impl<P: Port> Try<P> {
             let home = self.this.slot_map.home_of(page);
             let missing =
                 mask & self.this.writes.unsettled(Extent::whole(page)) & !self.this.reads.fetched(page).0;
-            let known = Lines { page, mask: missing & self.history.scanned_and_to_claim(page) };
+            let known = Lines { page, mask: missing & self.history.to_claim_ahead(page) };
             claimed.extend(known.extents());
             let guessed = Lines { page, mask: missing & !known.mask & !self.history.contended_lines(page) };
             // Without a notice that reaches the try, the cache's lines would each cost a round trip.
@@ -198,7 +197,7 @@ impl<P: Port> Try<P> {
                 true => cache.lines.lacking(home, guessed),
                 false => guessed.mask & !cache.lines.policy.hot_lines(guessed),
             };
-            if may_guess && mask != 0 {
+            if mask != 0 {
                 by_home.entry(home).or_default().push(Lines { page, mask });
                 if subscriber.is_some() {
                     cache.lines.policy.expect(page);
