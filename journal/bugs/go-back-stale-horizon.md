@@ -1,16 +1,16 @@
 ---
-status: open
-kind: crashes
-summary: After all nodes go back to snapshots beside an idle program, the homes keep no old versions. Read-only tries then lose to any writer.
-workaround: Restart the programs when you go back.
-tests: [`go-back-stale-horizon`](../../testing/cases/cases/go-back-stale-horizon.py)
+status: fixed
 ---
-# go-back-stale-horizon: a horizon of the lost past (open)
+# go-back-stale-horizon: a horizon of the lost past
 
-**Found by.** A model, in its check of the library and its client at release 0.4.0.
+**Found by.** A model, in its check of the library at release 0.4.0.
 
-**How it shows.** After all nodes go back to snapshots beside an idle program, the homes keep no old versions. Read-only tries then lose to any writer.
+**How it showed.** After all nodes went back to snapshots beside an idle program, the homes kept no old versions. 20 of 20 read-only tries of a new program lost to one write.
 
-**Cause.** The program's beats still report how far the lost past had got, and a home's horizon never falls.
+**Cause.** The program's beats still reported how far the lost past had got, and a home's horizon never falls. The root capped only the horizons of read-only keys.
 
-**Why it is open.** No fix has been tried yet. One to try: reset it with the timeline, and cap each beat's horizon at the root's latest stamp.
+**The fix.** A program forgets its horizon when it enters a timeline. The root caps every beat's at its latest stamp, since a beat names no timeline and the first ones come before the program knows.
+
+**Test.** `a_program_that_stays_attached_keeps_no_later_reader_from_its_old_versions`.
+
+**Cost.** None.

@@ -2,7 +2,7 @@
 
 use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, World};
-use holdfast_sim::{SECOND, Setup, load};
+use holdfast_sim::{MILLI, SECOND, Setup, load};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::note::Note;
@@ -182,6 +182,29 @@ fn a_program_disowns_each_of_its_epochs_that_the_new_timeline_gives_to_another()
     let shared = world.perform(late, async |program| program.shared());
     assert_eq!(epochs.map(|epoch| shared.has_had_epoch(epoch)), [false; 2]);
     assert!(shared.has_had_epoch(shared.epoch().unwrap()));
+}
+
+#[test]
+fn a_program_that_stays_attached_keeps_no_later_reader_from_its_old_versions() {
+    let (mut world, a, b, images) = stage_images(Setup::new(5, 2, 3));
+    // The stamps leap at the end of each program.
+    for _ in 0..20 {
+        let visitor = world.attach();
+        write(&mut world, visitor, Z, 1);
+        world.detach(visitor);
+        world.run_for(100 * MILLI);
+    }
+    [a, b].into_iter().for_each(|peer| write(&mut world, peer, Z, 2));
+    world.run_for(SECOND);
+    go_back(&mut world, images);
+    await_whole(&mut world);
+    world.run_for(2 * SECOND);
+    let newcomer = world.attach();
+    world.perform(newcomer, async |program| load::join(&program).await);
+    let (mut reader, x) = open_and_get(&mut world, newcomer, Mode::ReadOnly, X);
+    write(&mut world, a, Y, 3);
+    world.run_for(100 * MILLI);
+    assert_eq!((x, world.perform(newcomer, async move |_| get(&mut reader, Y).await)), (1, Ok(1)));
 }
 
 #[test]

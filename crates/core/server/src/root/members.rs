@@ -161,9 +161,10 @@ impl Members {
         if let Some(compute) = state.view.computes.get(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(issuer.latest())
         {
+            // The beat may be from a past that the nodes have gone back on, and a home's horizon never falls.
+            beat.readers.horizon = beat.readers.horizon.min(issuer.latest());
             if !Peer::Compute(compute.peer).is_trusted() {
-                // All of this reaches the others in the pulse, and a home's horizon never goes back.
-                beat.readers.horizon = beat.readers.horizon.min(issuer.latest());
+                // All of this reaches the others in the pulse.
                 beat.readers.older.truncate(Readers::MAX_LISTED);
                 beat.delay = None;
             }
