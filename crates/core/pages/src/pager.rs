@@ -3,20 +3,23 @@
 //! A store may be on a helper thread, or be a draft that a repair holds. So the node never goes to a store for this. Each has a
 //! [`Port`], where it leaves its wishes and figures, and finds what has arrived.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::checksum;
-use holdfast_wire::disk::{DiskOp, FileId};
+use holdfast_wire::disk::{DiskOp, FileId, PAGE_READS_AT_ONCE};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{PAGE_BYTES, PageNo};
-use rustc_hash::FxHashMap;
+use holdfast_wire::time::Now;
 
 /// Images that lie this close together are read as one, up to the most.
 const MOST_GAP_BYTES: u64 = 16 << 10;
 const MOST_READ_BYTES: u64 = 256 << 10;
+const TICKS_BETWEEN_REREADS: u32 = 4;
 
 /// Where a page's image is, and the checksum that it must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,7 +90,8 @@ pub struct Port {
     node: Arc<Signals>,
     wishes: Mutex<Vec<Wish>>,
     arrivals: Mutex<Vec<Arrival>>,
-    unreadable: Mutex<Vec<PageNo>>,
+    /// Each with the tick at which it is to be read again. None while it is being read.
+    unreadable: Mutex<BTreeMap<PageNo, Option<u32>>>,
     residency: Mutex<Residency>,
     most_cached_lines: AtomicU64,
     is_read: AtomicBool,
@@ -102,6 +106,7 @@ struct Signals {
     has_unreadable_page: AtomicBool,
     ticks: AtomicU32,
     faults: AtomicU64,
+    most_warming_pages: Option<usize>,
 }
 
 /// For the node.
@@ -134,15 +139,22 @@ impl Port {
         self.is_read.load(Relaxed) && !self.has_warmed.load(Relaxed) && self.residency().cold_pages > 0
     }
 
-    /// The pages whose images have failed to be read several times over, since the last call. Whoever needs one waits for good.
-    pub fn take_unreadable_pages(&self) -> Vec<PageNo> {
-        std::mem::take(&mut lock(&self.unreadable))
+    /// The pages whose images have failed to be read several times over, in ascending order. Whoever needs one waits until it can be
+    /// read after all, or is replaced.
+    pub fn unreadable_pages(&self) -> Vec<PageNo> {
+        lock(&self.unreadable).keys().copied().collect()
+    }
+
+    /// Whether there are any.
+    pub fn has_unreadable_pages(&self) -> bool {
+        !lock(&self.unreadable).is_empty()
     }
 
     /// Whether the store should be [tended](crate::PageStore::tend).
     pub fn has_work(&self) -> bool {
         let Residency { cached_lines, has_images, has_just_folded, .. } = self.residency();
         has_just_folded
+            || self.has_unreadable_pages()
             || !lock(&self.arrivals).is_empty()
             || cached_lines > self.most_cached_lines()
             || self.should_warm(&self.residency())
@@ -158,6 +170,10 @@ impl Port {
 
     pub(crate) fn ticks(&self) -> u32 {
         self.node.ticks.load(Relaxed)
+    }
+
+    pub(crate) fn most_warming_pages(&self) -> Option<usize> {
+        self.node.most_warming_pages
     }
 
     pub(crate) fn most_cached_lines(&self) -> u64 {
@@ -194,8 +210,22 @@ impl Port {
     }
 
     pub(crate) fn report_unreadable(&self, page: PageNo) {
-        lock(&self.unreadable).push(page);
+        lock(&self.unreadable).insert(page, Some(self.ticks() + TICKS_BETWEEN_REREADS));
         self.node.has_unreadable_page.store(true, Relaxed);
+    }
+
+    /// The page is no longer cold.
+    pub(crate) fn forget_unreadable(&self, page: PageNo) {
+        lock(&self.unreadable).remove(&page);
+    }
+
+    /// The unreadable pages that are due to be read again.
+    pub(crate) fn take_rereads(&self) -> Vec<PageNo> {
+        let (now, mut unreadable) = (self.ticks(), lock(&self.unreadable));
+        unreadable
+            .iter_mut()
+            .filter_map(|(&page, due)| due.take_if(|due| *due <= now).and(Some(page)))
+            .collect()
     }
 }
 
@@ -204,6 +234,8 @@ struct Read {
     port: Weak<Port>,
     /// Ascending, and in one file.
     images: Vec<Wish>,
+    /// When it was first seen to have its turn at the disk.
+    began_at: Option<Now>,
 }
 
 /// A node has one.
@@ -211,13 +243,21 @@ struct Read {
 pub struct Pager {
     signals: Arc<Signals>,
     ports: Mutex<Vec<Weak<Port>>>,
-    reads: FxHashMap<u64, Read>,
+    reads: BTreeMap<u64, Read>,
     tickets: u64,
     /// Files that only a store needs, since no base in the log names them.
     spills: Vec<(Weak<Port>, FileId)>,
+    /// Such files that are still being written, while their stores are loaded from the same chunks.
+    loading: Vec<(Weak<Port>, FileId)>,
 }
 
 impl Pager {
+    /// Its stores read at most so many pages at a time that nobody has asked for.
+    pub fn warming_in_steps_of(pages: usize) -> Pager {
+        let signals = Signals { most_warming_pages: Some(pages), ..Signals::default() };
+        Pager { signals: Arc::new(signals), ..Pager::default() }
+    }
+
     /// For a new store. While paging is on, it caches nothing until it is told otherwise.
     pub fn open_port(&self, home: HomeId) -> Arc<Port> {
         let most_cached_lines = AtomicU64::new(if self.is_on() { 0 } else { u64::MAX });
@@ -240,7 +280,7 @@ impl Pager {
 
     /// A store that has cold pages goes on regardless.
     pub fn switch(&self, is_on: bool) {
-        self.signals.is_on.store(is_on, Relaxed);
+        self.signals.is_on.store(is_on || !self.loading.is_empty(), Relaxed);
     }
 
     /// A page that a reader has asked for stays for a few of these.
@@ -248,18 +288,32 @@ impl Pager {
         self.signals.ticks.fetch_add(1, Relaxed);
     }
 
+    /// How long the disk has had the oldest read that it has not answered. Call at each tick. A wait behind other reads does not count.
+    pub fn read_wait(&mut self, now: Now) -> Duration {
+        let at_the_disk = self.reads.values_mut().take(PAGE_READS_AT_ONCE);
+        at_the_disk.map(|read| now - *read.began_at.get_or_insert(now)).max().unwrap_or_default()
+    }
+
     /// How many cold pages readers have waited for.
     pub fn faults(&self) -> u64 {
         self.signals.faults.load(Relaxed)
     }
 
-    /// Whether some store has found a page [unreadable](Port::take_unreadable_pages) since the last call.
+    /// Whether some store has found a page [unreadable](Port::unreadable_pages) since the last call.
     pub fn take_alarm(&self) -> bool {
         self.signals.has_unreadable_page.swap(false, Relaxed)
     }
 
+    /// The store is about to be loaded from the chunks of this file, and to leave its pages there. The file goes if the store does.
+    pub fn begin_loading(&mut self, port: &Arc<Port>, file: FileId) {
+        self.loading.push((Arc::downgrade(port), file));
+        self.switch(true);
+        port.limit_cache(0);
+    }
+
     /// The store reads its cold pages from this file, which nothing else needs.
     pub fn note_spill(&mut self, port: &Arc<Port>, file: FileId) {
+        self.loading.retain(|&(_, it)| it != file);
         self.spills.push((Arc::downgrade(port), file));
     }
 
@@ -275,6 +329,7 @@ impl Pager {
 
     /// Deletes those that their stores have left.
     pub fn discard_spills(&mut self, mut submit: impl FnMut(DiskOp)) {
+        self.spills.extend(self.loading.extract_if(.., |(port, _)| port.strong_count() == 0));
         let is_left = |(port, file): &mut (Weak<Port>, FileId)| {
             port.upgrade().is_none_or(|port| port.residency().base != Some(*file))
         };
@@ -305,7 +360,10 @@ impl Pager {
                 (images, rest) = rest.split_at(1 + rest.windows(2).take_while(joins).count());
                 let bytes = (images[images.len() - 1].location.offset - offset) as usize + PAGE_BYTES;
                 self.tickets += 1;
-                self.reads.insert(self.tickets, Read { port: Arc::downgrade(&port), images: images.into() });
+                self.reads.insert(
+                    self.tickets,
+                    Read { port: Arc::downgrade(&port), images: images.into(), began_at: None },
+                );
                 submit(DiskOp::ReadPages { ticket: self.tickets, file, offset, bytes });
             }
         }
@@ -313,7 +371,7 @@ impl Pager {
 
     /// Leaves what was read for its store, which takes it when it is next tended. Returns the pages that it was about.
     pub fn deliver(&mut self, ticket: u64, bytes: Option<Bytes>) -> Option<(HomeId, Vec<PageNo>)> {
-        let Read { port, images } = self.reads.remove(&ticket)?;
+        let Read { port, images, .. } = self.reads.remove(&ticket)?;
         let port = port.upgrade()?;
         let arrival = |&Wish { location, page, failures }: &Wish| {
             let start = (location.offset - images[0].location.offset) as usize;

@@ -54,6 +54,7 @@ pub(crate) fn new_host(config: Config) -> Host {
     let timers = config.layout.node_timers();
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
+    let pager = Pager::warming_in_steps_of(config.pages_per_step.div_ceil(4));
     let shared = Shared {
         founding_level: config.levels.newest,
         feed_bytes: feed_bytes(&config, 1),
@@ -62,7 +63,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         lease: HeldLease::default(),
         stamp_ages: StampAges::default(),
         graveyard: Graveyard::default(),
-        pager: Pager::default(),
+        pager,
         rounds: Rounds::default(),
         write_limit: None,
         version_budgets: VersionBudgets { leader_bytes: budget_bytes / 4, follower_bytes: 0 },

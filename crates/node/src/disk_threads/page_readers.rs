@@ -6,11 +6,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::Builder;
 
 use holdfast_storage::{PageReader, Result};
-use holdfast_wire::disk::DiskOp;
+use holdfast_wire::disk::{DiskOp, PAGE_READS_AT_ONCE};
 
 use super::Answers;
 
-const THREADS: usize = 16;
 /// They start when memory is short, and a limit on the process counts whole stacks.
 const STACK_BYTES: usize = 128 << 10;
 
@@ -29,7 +28,7 @@ impl PageReaders {
         let ops = self.ops.get_or_insert_with(|| {
             let (sender, ops) = channel();
             let ops = Arc::new(Mutex::new(ops));
-            for _ in 0..THREADS {
+            for _ in 0..PAGE_READS_AT_ONCE {
                 let (reader, ops) = (self.reader.clone(), ops.clone());
                 let builder = Builder::new().name("pages".into()).stack_size(STACK_BYTES);
                 if let Err(error) = self.answers.spawn(builder, move |answers| run(&reader, &ops, answers)) {

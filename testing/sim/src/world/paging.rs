@@ -61,7 +61,8 @@ impl World {
         let now = self.now;
         let drive = self.drive(node);
         drive.reads_until = drive.reads_until.max(now).max(drive.stalled_until) + SECOND / drive.reads_per_s;
-        let (at, incarnation) = (drive.reads_until + takes, drive.incarnation);
+        let (at, incarnation) =
+            (drive.reads_until.max(drive.reads_stalled_until) + drive.read_delay + takes, drive.incarnation);
         self.schedule(at, Event::PageRead { node, incarnation, op: Box::new(op) });
     }
 

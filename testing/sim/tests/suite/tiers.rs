@@ -1,5 +1,8 @@
 //! Data that exceeds the nodes' memory, with the real rules for evicting, folding and refusing.
 
+mod damage;
+mod stalls;
+
 use std::ops::Range;
 
 use holdfast_client::{Failure, Mode};
@@ -94,7 +97,8 @@ impl Scene {
 
     fn warm_pages(&self, node: NodeId) -> u64 {
         let node = self.world.node(node).unwrap();
-        node.status(false).replicas.iter().map(|replica| replica.pages).sum::<u64>() - node.cold_pages()
+        let pages: u64 = node.status(false).replicas.iter().map(|replica| replica.pages).sum();
+        pages.saturating_sub(node.cold_pages())
     }
 
     fn assert_within_memory(&self) {
@@ -352,9 +356,7 @@ fn two_cold_pages_that_rot_under_their_leader_restart_no_node() {
     scene.world.run_for(5 * SECOND);
     scene.await_agreement();
     scene.assert_whole(0..PAGES);
-    holdfast_known::known_issue("second-bad-page-restarts", "has restarted", || {
-        assert_eq!(process_of(&scene.world), process, "the node has restarted");
-    });
+    assert_eq!(process_of(&scene.world), process, "the node has restarted");
 }
 
 /// The fold of each node meets its own bad page, with none of them stopped.
@@ -490,14 +492,15 @@ fn a_cold_node_that_has_missed_entries_votes_before_it_has_replayed_any_page() {
 
 #[test]
 fn a_leader_that_returns_is_warm_before_it_gets_its_home_back() {
-    let mut scene = Scene::empty(setup());
+    // It warms four pages at a time, which takes 13 s. A disk that was any slower would not be given a home.
+    let mut scene = Scene::empty(Setup { chunk_bytes: 4 << 10, ..setup() });
     let pages = 2 * WARM_PAGES / 48 * 48;
     assert_eq!(scene.fill(pages), pages);
     scene.fold_all();
     let leader = scene.world.leader(GroupId::Home(0)).unwrap();
     scene.world.kill(Peer::Node(leader), Death::Killed);
     scene.world.run_for(SECOND);
-    scene.world.drive(leader).reads_per_s = 2;
+    scene.world.drive(leader).read_delay = 400 * MILLI;
     scene.world.start(leader);
     assert!(scene.world.run_until(120 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(leader)));
     assert!(scene.warm_pages(leader) >= pages / 3 * 15 / 16, "{} are warm", scene.warm_pages(leader));

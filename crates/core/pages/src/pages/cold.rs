@@ -17,7 +17,7 @@ use super::patch::Patch;
 use super::patches::Patches;
 use super::record::{Body, NO_UNDO};
 use super::{Pages, Record};
-use crate::pager::{Arrival, Location, Residency, image_sum};
+use crate::pager::{Arrival, Location, Port, Residency, image_sum};
 
 /// With more patches a page is busy. Warm, it takes little more, and is quicker to write.
 const MOST_PATCH_BYTES: usize = PAGE_BYTES / 4 * 3;
@@ -50,7 +50,12 @@ impl Tier {
     }
 
     /// The page has been written in memory. With no bytes, it was zeroed.
-    pub fn note_write(&mut self, page: PageNo, start: u16, bytes: &[u8]) {
+    pub fn note_write(&mut self, page: PageNo, start: u16, bytes: &[u8], port: &Port) {
+        if bytes.len().is_multiple_of(PAGE_BYTES)
+            && self.images.shelf(page).is_some_and(|shelf| shelf.is_cold)
+        {
+            port.forget_unreadable(page);
+        }
         if bytes.is_empty() {
             return self.images.forget(page);
         }
@@ -201,6 +206,7 @@ impl Pages {
             }
             return None;
         };
+        self.port.forget_unreadable(page);
         let patches = tier.images.change(page, |shelf| {
             shelf.is_cold = false;
             shelf.patches.take()
@@ -405,10 +411,13 @@ impl Pages {
 
     /// Each chore visits about so many pages.
     pub fn tend(&mut self, budget: usize) {
+        for page in self.port.take_rereads() {
+            self.port.read_after(MOST_READ_FAILURES - 1, page, self.location_of(page));
+        }
         self.review(4 * budget);
         self.shed(budget);
         if self.port.should_warm(&self.residency()) {
-            self.warm_up(budget / 2, 4 * budget);
+            self.warm_up(self.port.most_warming_pages().unwrap_or(budget), 4 * budget);
         } else if !self.has_cold()
             && !self.port.is_on()
             && let Some(tier) = self.tier.take()

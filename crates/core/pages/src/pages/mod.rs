@@ -310,7 +310,7 @@ impl Pages {
             page.write(start.into(), bytes, time, undo);
         });
         if let Some(tier) = &mut self.tier {
-            tier.note_write(number, start, bytes);
+            tier.note_write(number, start, bytes, &self.port);
         }
         for stream in &mut self.streams {
             stream.note(self.table.place_of(number), &Piece::Bytes { page: number, start, time, bytes });

@@ -556,7 +556,7 @@ impl<S> Host<S> {
         let has_failed = self.health.disk_low || self.health.checkpoints_hang;
         let withheld_pages = if has_failed { 0 } else { room.withheld_pages(need) };
         let at_once = free_pages.min(room.free_memory_pages().saturating_sub(withheld_pages));
-        let at_once = at_once.min(room.ready_pages(has_failed));
+        let at_once = at_once.min(room.ready_pages(self.health.disk_low));
         let oldest = room.totals.oldest_wish;
         let (granted_here, granted) = match at_once {
             _ if all_wanted <= at_once => (need.claim.wanted_pages, all_wanted),

@@ -59,11 +59,18 @@ struct Checkpoint {
     is_urgent: bool,
     /// When, and how much the node had logged by then.
     began: (Now, u64),
+    /// Since when the stream has made nothing, since it waits for cold pages.
+    pending_since: Option<Now>,
     end: Option<(Position, Members)>,
     sealed: bool,
 }
 
 impl Checkpoint {
+    /// For how long its next chunk has been due.
+    fn delay(&self, now: Now) -> Duration {
+        now.saturating_sub(self.pending_since.unwrap_or(self.pace.next_at))
+    }
+
     /// A burst slows its node down, and with it every section that touches the node. So it takes the time that it has.
     fn bytes_per_s<S>(&self, cx: &Host<S>) -> u64 {
         let most = cx.settings.checkpoint_bytes_per_s;
@@ -105,15 +112,17 @@ impl Checkpointer {
 
     /// How often it was outrun before the present stream. One that stands still, as on a disk that hangs, holds nobody back.
     pub fn outruns<S>(&self, cx: &Host<S>) -> u32 {
-        let goes_on =
-            |it: &Checkpoint| it.end.is_none() && cx.clock.now < it.pace.next_at + cx.timers.give_up;
+        let goes_on = |it: &Checkpoint| it.end.is_none() && it.delay(cx.clock.now) < cx.timers.give_up;
         if self.running.as_ref().is_some_and(goes_on) { self.outruns } else { 0 }
     }
 
-    /// Whether the disk has not answered for so long that it seems to hang.
-    pub fn stands_still<S>(&self, cx: &Host<S>) -> bool {
-        let is_overdue = |it: &Checkpoint| cx.clock.now >= it.pace.next_at + cx.timers.give_up;
-        self.running.as_ref().is_some_and(|it| it.next_wake().is_none() && !it.sealed && is_overdue(it))
+    /// For how long it has stood still, since the disk does not answer.
+    pub fn standstill(&self, now: Now) -> Duration {
+        let awaits_disk = |it: &Checkpoint| it.next_wake().is_none() || it.pending_since.is_some();
+        self.running
+            .as_ref()
+            .filter(|it| awaits_disk(it) && !it.sealed)
+            .map_or(Duration::ZERO, |it| it.delay(now))
     }
 
     pub fn setbacks(&self) -> [(Setback, u32); 2] {
@@ -143,7 +152,16 @@ impl Checkpointer {
             cx.room.note_checkpoint_begun(group, machine.pages());
             let pace = Pace { next_at: cx.clock.now };
             let began = (cx.clock.now, cx.disk.logged_bytes());
-            Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }
+            Checkpoint {
+                file,
+                chunks_in_flight: 0,
+                pace,
+                is_urgent,
+                began,
+                pending_since: None,
+                end: None,
+                sealed: false,
+            }
         });
         checkpoint.is_urgent |= is_urgent || self.outruns > 0;
     }
@@ -184,7 +202,10 @@ impl Checkpointer {
         while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
             let (chunks, last) = match machine.stream(file, cx.settings.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, false),
-                Streamed::Pending => break,
+                Streamed::Pending => {
+                    checkpoint.pending_since.get_or_insert(cx.clock.now);
+                    break;
+                }
                 Streamed::Last(chunks) => (chunks, true),
                 Streamed::Overrun => {
                     tracing::warn!(group = %core.group, "writes have outrun a checkpoint, and are held back for the next");
@@ -193,6 +214,8 @@ impl Checkpointer {
                     return None;
                 }
             };
+            let is_pending = chunks.is_empty() && !last;
+            checkpoint.pending_since = is_pending.then(|| checkpoint.pending_since.unwrap_or(cx.clock.now));
             checkpoint.chunks_in_flight += chunks.len();
             chunks.into_iter().for_each(|bytes| cx.disk.submit(DiskOp::Chunk { file, bytes }));
             if last {

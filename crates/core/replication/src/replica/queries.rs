@@ -149,9 +149,9 @@ impl<M: StateMachine> Replica<M> {
         self.checkpointer.setbacks().into_iter().chain(sent).chain(received).filter(|&(_, times)| times > 0)
     }
 
-    /// Whether its checkpoint has long been waiting for the disk.
-    pub fn checkpoint_stands_still(&self, cx: &Host<M::Shared>) -> bool {
-        self.checkpointer.stands_still(cx)
+    /// For how long its checkpoint has been waiting for the disk.
+    pub fn checkpoint_standstill(&self, cx: &Host<M::Shared>) -> std::time::Duration {
+        self.checkpointer.standstill(cx.clock.now)
     }
 
     fn standing(&self, cx: &Host<M::Shared>) -> Standing {

@@ -29,7 +29,7 @@ impl Node {
             self.note_work();
         }
         if self.cx.shared.pager.take_alarm() {
-            self.replicas.stir_all().for_each(|replica| replica.give_up_unreadable_pages(&mut self.cx));
+            self.replicas.stir_all().for_each(|replica| replica.handle_unreadable_pages(&mut self.cx));
         }
         if may_page(&self.cx) && self.cx.room.needs_disk_measured() {
             self.disk_gauge.advance(&mut self.cx);

@@ -59,6 +59,13 @@ impl Room {
         self.disk.is_none_or(|disk| pages * PAGE_DISK_BYTES <= disk.spill_bytes)
     }
 
+    /// Whether no new page can be promised, or not all that are wanted, until a fold has ended.
+    pub fn awaits_fold(&self) -> bool {
+        self.paging.is_some_and(|it| {
+            it.is_dirty && it.pinned_bytes + self.coming_bytes() + PAGE_MEMORY_BYTES > self.working_bytes()
+        })
+    }
+
     /// What the new pages that are promised or wanted will pin.
     pub fn coming_bytes(&self) -> u64 {
         (self.totals.promised_pages + self.totals.wanted_pages) * PAGE_MEMORY_BYTES
@@ -110,6 +117,11 @@ impl Room {
             && self.paging.is_some_and(|it| it.pinned_bytes > self.most_pinned_bytes())
     }
 
+    /// Whether so many pages could be held only if some were cold.
+    pub(crate) fn needs_eviction(&self, pages: u64) -> bool {
+        self.paging.is_some() && pages > self.most_warm_pages()
+    }
+
     /// How many more pages would fit if none were cold.
     pub(crate) fn free_warm_pages(&self) -> u64 {
         self.most_warm_pages().saturating_sub(self.totals.pages)
@@ -130,14 +142,14 @@ impl Room {
     }
 
     #[inline]
-    fn most_warm_pages(&self) -> u64 {
+    pub(crate) fn most_warm_pages(&self) -> u64 {
         self.working_bytes() / PAGE_MEMORY_BYTES
     }
 
-    /// How many new pages can be promised now. On a disk that `has_failed` no fold comes, and the replica stays behind instead.
+    /// How many new pages can be promised now. On a disk that `is_full` no fold comes, and the replica stays behind instead.
     /// So does one that has yet to replay more than its memory.
-    pub(super) fn ready_pages(&self, has_failed: bool) -> u64 {
-        let stays_behind = |paging: &Paging| has_failed || (paging.is_replaying && self.would_fill(100));
+    pub(super) fn ready_pages(&self, is_full: bool) -> u64 {
+        let stays_behind = |paging: &Paging| is_full || (paging.is_replaying && self.would_fill(100));
         let Some(paging) = self.paging.filter(|paging| !stays_behind(paging)) else { return u64::MAX };
         let ready = self.unpinned_pages(&paging).saturating_sub(self.totals.promised_pages);
         if paging.is_measured { ready } else { ready.min(self.free_warm_pages()) }

@@ -14,6 +14,7 @@ use crate::replica::checkpoint::Sealed;
 use crate::replica::compare::Comparison;
 use crate::replica::copy::Loader;
 use crate::replica::membership::Membership;
+use crate::replica::repair::Rescue;
 use crate::replica::{Mode, Replica, copy};
 
 impl<M: StateMachine> Replica<M> {
@@ -76,6 +77,7 @@ impl<M: StateMachine> Replica<M> {
         self.core.replay = None;
         // What it has found of its former state says nothing of this one.
         self.comparison = Comparison::default();
+        self.rescue = Rescue::new();
         self.core.loader = machine.is_none().then(|| Loader::begin(file, cx));
         self.machine = machine.unwrap_or_else(|| M::empty(self.core.group, cx));
         self.core.membership = Membership::new(members.clone());
@@ -126,6 +128,7 @@ impl<M: StateMachine> Replica<M> {
             self.machine.rebase(file);
         }
         self.checkpointer.note_base();
+        self.rescue.note_base();
         self.receiver.misfits = 0;
         cx.disk.log(Record::Base { group, file, at, members: Box::new(members) });
         for entry in self.core.log().after(at.index) {

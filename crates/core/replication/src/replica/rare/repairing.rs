@@ -9,6 +9,7 @@ use holdfast_wire::status::Search;
 
 use crate::host::Host;
 use crate::machine::StateMachine;
+use crate::replica::election::SteppedDown;
 use crate::replica::repair::{Damage, Draft, Mending};
 use crate::replica::stored::Stored;
 use crate::replica::{Mode, Replica};
@@ -26,18 +27,52 @@ impl<M: StateMachine> Replica<M> {
         self.repair.search_among(lenders).filter(|_| is_mending)
     }
 
-    /// Sets this replica aside if one of its cold pages cannot be read, as a start would. The node's other replicas go on.
-    pub fn give_up_unreadable_pages(&mut self, cx: &mut Host<M::Shared>) {
+    /// Some store of this node has found a cold page unreadable.
+    pub fn handle_unreadable_pages(&mut self, cx: &mut Host<M::Shared>) {
         self.repair.give_up_unreadable_pages(cx);
-        let pages = self.machine.take_unreadable_pages();
-        if pages.is_empty() {
+        self.rescue.note_pages(self.machine.unreadable_pages(), cx);
+    }
+
+    pub(in crate::replica) fn advance_rescue(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if tick {
+            self.rescue.note_pages(self.machine.unreadable_pages(), cx);
+        }
+        if !self.rescue.is_under_way() {
             return;
         }
-        let group = self.core.group;
+        let is_running = self.mode(cx) == Mode::Normal && !M::is_salvage(cx);
+        if !is_running || self.rescue.has_been_stuck_for(2 * cx.timers.give_up, cx) {
+            return self.give_up_unreadable_pages(is_running, cx);
+        }
+        self.rescue.advance(&self.core, cx);
+        if !self.rescue.has_pages(&self.core) {
+            return;
+        }
+        // A leader hands over meanwhile, if it can.
+        if self.leading.is_some() {
+            if self.core.raft.is_handing_over() || !self.rescue.has_been_stuck_for(cx.timers.failover, cx) {
+                return;
+            }
+            self.core.raft.step_down();
+            self.sync_role(cx);
+            self.election.stand_again(SteppedDown { stand_at: cx.clock.now });
+        }
+        if self.rescue.replace_pages(&self.core, &mut self.machine, cx) {
+            tracing::warn!(group = %self.core.group, "cold pages could not be read, and were taken from a peer");
+            if !cx.is_disk_low_for(self.core.group, false) {
+                self.checkpointer.begin(self.core.group, &mut self.machine, false, cx);
+            }
+        }
+    }
+
+    /// Sets this replica aside, as a start would. The node's other replicas go on.
+    fn give_up_unreadable_pages(&mut self, is_running: bool, cx: &mut Host<M::Shared>) {
+        let (group, pages) = (self.core.group, self.machine.unreadable_pages());
         // With fewer, the others could not go on meanwhile.
-        if self.mode(cx) != Mode::Normal || self.members().voters.len() < 3 || M::is_salvage(cx) {
-            tracing::error!(%group, "a cold page cannot be read, so the node starts again and repairs it");
-            cx.alarms.must_reread_disk = true;
+        if !is_running || self.members().voters.len() < 3 {
+            if !std::mem::replace(&mut cx.alarms.must_reread_disk, true) {
+                tracing::error!(%group, "a cold page cannot be read, so the node starts again and repairs it");
+            }
             return;
         }
         tracing::error!(%group, "a cold page cannot be read, so this replica is repaired from its peers");
@@ -83,6 +118,7 @@ impl<M: StateMachine> Replica<M> {
         if let RepairMessage::Inventory(inventory) = &mut message {
             self.loose.prefer_own(&mut inventory.entries);
         }
+        let Some(message) = self.rescue.take(message, cx) else { return };
         match message {
             RepairMessage::AskLoose { after } => {
                 let entries = self.loose.run_from(after.next(), cx.settings.chunk_bytes);

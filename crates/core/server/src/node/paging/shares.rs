@@ -90,7 +90,7 @@ pub(super) fn share_memory(
         stores.iter().zip(&most_lines).any(|(store, &lines)| store.leads && lacks(store, lines));
     let is_dirty = is_on && sum(dirt_bytes) > all_bytes / 16;
     let is_urgent = is_dirty && cache_bytes < all_bytes / 4;
-    let has_failed = cx.health.disk_low || cx.health.checkpoints_hang;
+    let has_failed = cx.health.disk_low || cx.health.checkpoints_hang || cx.health.disk_is_slow;
     let sparse_page_bytes =
         3 * (RECORD_BYTES + sum(|it| it.runs) * Residency::RUN_BYTES / sum(|it| it.pages).max(1));
     cx.room.note_paging(Some(Paging {
