@@ -1,18 +1,19 @@
 ---
-status: open
-kind: slow
-summary: A try gets `HF_CONFLICT` if a page that it has read goes cold, and another line of that page is written. Where a leader keeps evicting busy pages, a section can lose so dozens of times, and take over 2 s.
-workaround: Retry, as `hf_run` does. Give the nodes enough memory for the busy pages of the homes that they lead.
-tests: [`a_write_to_another_line_of_a_cold_page_costs_no_try`](../../testing/sim/tests/suite/paging.rs)
+status: fixed
 ---
-# cold-page-is-one-line: sections conflict on different lines of a cold page (open)
+# cold-page-is-one-line: sections conflicted on different lines of a cold page
 
-**How it showed.** `holdfast chaos --cold`, which evicts every page that it can, ran six nodes on four cores. Five sections took over 2 s, and up to 2.9 s. One of them had 34 tries of about 70 ms each. A later run had one of 45 tries, with no fault.
-In a shorter pair of runs, the slowest section with no fault took 1.5 s with `--cold`, and 0.3 s without. No answer was wrong. With nodes that were really short of memory, and kept their busy pages, the slowest took 1.4 s under faults.
+**Found by** a model, in [the check of the promises](../../testing/audit/promises/README.md).
 
-**Found by.** [The check of the promises](../../testing/audit/promises/README.md).
+**How it showed.** `holdfast chaos --cold`, which evicts every page that it can, ran six nodes on four cores. Five sections took over 2 s. One of them had 34 tries of about 70 ms each. Those tries were not traced, but the simulator showed the false conflict.
 
-**Cause.** [A cold page has one time for all its lines](../../crates/core/pages/paging.md#rules), so a write to any of them fails every try that has read another. The simulator shows that much.
-A retry reserves only the lines that it uses, which would not keep such writers away. We take that for the cause of the 34 tries, and have not traced them.
+**Cause.** A cold page had one time for all its lines, and kept that when it was read in. So a write to any line failed every try that had read another.
 
-**Not tried.** A leader could keep a page warm while any of its lines is reserved.
+**Fix.** A cold page's timed patches say which lines changed when, so validation asks them. An eviction adds a patch without bytes for the lines that changed after the horizon.
+A page that is read in starts from the time of its settled patches, and each later patch dates only its own lines.
+
+**Not chosen.** Keeping a page warm while a try has read it would let tries pin any amount of memory. A time in each merged line would cost a tenth more for all dirt.
+
+**Test.** `a_write_to_another_line_of_a_cold_page_costs_no_try`, for each order of the write, the eviction and the read. The model in `cold_model.rs` demands that no line seems older than it is.
+
+**Cost.** 8 bytes for each page with patches, and 24 for each recent write to a page that is evicted. A page with over 16 KiB of timed patches has one time until it is read in, which is then under way.

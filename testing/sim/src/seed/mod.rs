@@ -67,6 +67,8 @@ pub struct Options {
     pub steps: bool,
     /// Pages keep being evicted, and reads wait for their page-ins.
     pub paging: bool,
+    /// With that: the reads of pages on some disk hang, crawl or fail, alone or among a few other faults.
+    pub bad_reads: bool,
     /// Nodes replay their disks while they run, some of them slowly, and so find damage late.
     pub replays: bool,
     /// See `restores`.
@@ -80,6 +82,9 @@ pub struct Options {
     /// See `repairs`.
     pub repairs: bool,
 }
+
+/// Of the reads of cold pages, on a disk that is well.
+const SPOILT_READ_SHARE: f64 = 0.01;
 
 /// What one seed came to.
 #[derive(Debug, Default)]
@@ -149,7 +154,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     let mut world = World::new(setup.clone(), rng.random::<u64>() ^ options.variant);
     if options.paging {
         for node in world.nodes().collect::<Vec<_>>() {
-            world.drive(node).spoilt_read_share = 0.01;
+            world.drive(node).spoilt_read_share = SPOILT_READ_SHARE;
         }
         world.keep_evicting(20 * MILLI + 16 * setup.disk_latency);
     }
@@ -221,6 +226,10 @@ pub fn run(seed: u64, options: Options) -> Run {
         if options.limps {
             runner.faults.truncate(rng.random_range(0..4));
             runner.faults.extend([Fault::MachineLimps; 3]);
+        }
+        if options.bad_reads {
+            runner.faults.truncate(rng.random_range(0..6));
+            runner.faults.extend([Fault::BadPageReads; 3]);
         }
         if options.replaced {
             runner.replace_a_node();

@@ -1,7 +1,6 @@
 //! A leader parks the reads of cold pages, and answers them after their page-ins. Nothing else waits for the disk.
 
 use holdfast_client::{Failure, Mode};
-use holdfast_known::known_issue;
 use holdfast_sim::seed::{Options, run_all};
 use holdfast_sim::world::Job;
 use holdfast_sim::{MILLI, Micros, Seen, Setup, World};
@@ -68,18 +67,44 @@ fn validation_and_writes_need_no_page_in() {
 
 #[test]
 fn a_write_to_another_line_of_a_cold_page_costs_no_try() {
-    let [warm, cold] = [false, true].map(|evicts| {
+    #[derive(Clone, Copy, Debug)]
+    enum Step {
+        Evict,
+        Write(u64),
+        ReadIn,
+    }
+    let outcome = |steps: &[Step]| {
         let (mut world, a, b) = stage_paging(DELAY);
+        world.evict_all_pages();
         let mut attempt = open_and_get(&mut world, a, Mode::Writing, X).0;
-        if evicts {
-            world.evict_all_pages();
+        for step in steps {
+            match *step {
+                Step::Evict => world.evict_unwritten_pages(),
+                Step::Write(at) => write(&mut world, b, at, 5),
+                Step::ReadIn => assert_eq!(read(&mut world, b, [X + 2048]), Ok([0])),
+            }
+            world.run_for(2 * MILLI);
         }
-        write(&mut world, b, X + 1024, 5);
         put(&mut attempt, X, 2);
         commit(&mut world, a, attempt)
-    });
-    assert_eq!(warm, Ok(()));
-    known_issue("cold-page-is-one-line", "Conflict", || assert_eq!(cold, Ok(())));
+    };
+    for at in [X + 1024, X + 8] {
+        let (write, evict, read_in) = (Step::Write(at), Step::Evict, Step::ReadIn);
+        let orders: [&[Step]; 6] = [
+            &[write],
+            &[evict, write],
+            &[write, evict],
+            &[evict, write, read_in],
+            &[write, evict, read_in],
+            &[write, evict, Step::Write(X + 512), read_in, evict],
+        ];
+        for steps in orders {
+            match outcome(steps) {
+                Err(Failure::Conflict(_)) if at == X + 8 => {}
+                outcome => assert!(outcome.is_ok() && at != X + 8, "{steps:?}: {outcome:?}"),
+            }
+        }
+    }
 }
 
 #[test]
@@ -117,4 +142,11 @@ fn seeds_with_cold_pages_pass() {
         );
         assert!(summary.coverage[Seen::PageFault] > SEEDS);
     }
+}
+
+#[test]
+fn seeds_whose_reads_of_cold_pages_hang_crawl_or_fail_pass() {
+    let options = Options { paging: true, bad_reads: true, ..Options::default() };
+    let summary = run_all(0..SEEDS / 10, threads(), 3, options);
+    assert!(summary.failures.is_empty(), "replay with `--bad-reads`: {:#?}", summary.failures);
 }

@@ -64,7 +64,8 @@ impl Tier {
             shelf.soil(patch.lines());
             if let Some(mut patches) = shelf.patches.take().filter(|_| bytes.len() < PAGE_BYTES) {
                 patches.push(patch, Time::ZERO);
-                patches.settle();
+                // They get the page's time when it is evicted.
+                patches.settle(Time::ZERO);
                 shelf.patches = patches.is_sparse().then_some(patches);
             }
             shelf.is_cold = false;
@@ -219,9 +220,23 @@ impl Pages {
             patches.overlay_settled(&mut bytes);
         }
         self.table.change(page, Time::ZERO, |record| {
+            // The timed patches bring it back to its own time, and each dates only its own lines.
+            record.written_at = patches.as_ref().map_or(record.written_at, |patches| patches.settled_at());
             record.body = Body::Warm(Content::of(&bytes, record.written_at));
         });
         patches
+    }
+
+    /// Redoes a [`Patch::Date`].
+    pub fn date(&mut self, page: PageNo, lines: LineMask, time: Time) {
+        self.table.change(page, Time::ZERO, |record| record.date(lines, time));
+    }
+
+    /// [`Record::changed_at`], for a cold page.
+    #[cold]
+    pub fn cold_changed_at(&self, page: PageNo, lines: LineMask) -> Time {
+        let patches = self.tier.as_ref().and_then(|tier| tier.images.shelf(page)?.patches.as_ref());
+        patches.and_then(|patches| patches.changed_at(lines)).unwrap_or(self.stored(page).written_at)
     }
 
     /// Call once a page has been taken in and redone.
@@ -246,8 +261,10 @@ impl Pages {
 impl Pages {
     /// Nobody needs the past of the cold page's changes so far.
     pub fn settle(&mut self, page: PageNo) {
+        let written_at = self.stored(page).written_at;
         if let Some(tier) = &mut self.tier {
-            tier.images.change(page, |shelf| shelf.patches.as_mut().map(|patches| patches.settle()));
+            tier.images
+                .change(page, |shelf| shelf.patches.as_mut().map(|patches| patches.settle(written_at)));
         }
     }
 
@@ -257,8 +274,9 @@ impl Pages {
         if self.ration.as_ref().is_some_and(|ration| ration.is_exceeded()) {
             return;
         }
+        let before = self.stored(page).written_at;
         self.table.change(page, Time::ZERO, |record| {
-            record.written_at = record.written_at.max(time);
+            record.written_at = before.max(time);
             if !keeps_past {
                 record.last_undo = NO_UNDO;
             }
@@ -266,10 +284,10 @@ impl Pages {
         let tier = self.tier.as_mut().expect("the page is cold");
         let patch_bytes = tier.images.change(page, |shelf| {
             shelf.soil(patch.lines());
-            let patches = shelf.patches.get_or_insert_default();
+            let patches = shelf.patches.get_or_insert_with(|| Box::new(Patches::new(before)));
             patches.push(patch, time);
             if !keeps_past {
-                patches.settle();
+                patches.settle(before.max(time));
             }
             patches.size_bytes()
         });
@@ -334,12 +352,17 @@ impl Pages {
         if dirty == LineMask::MAX && !has_patches {
             return false;
         }
-        let Some(Body::Warm(content)) = self.table.get(page).map(|record| &record.body) else { return false };
+        let Some(record @ Record { body: Body::Warm(content), .. }) = self.table.get(page) else {
+            return false;
+        };
         let line = |line| content.read(line * LINE_BYTES..(line + 1) * LINE_BYTES);
         tier.images.change(page, |shelf| {
             shelf.is_cold = true;
             if dirty != 0 && !has_patches {
                 shelf.patches = Some(Box::new(Patches::of_lines(dirty, line)));
+            }
+            if shelf.patches.is_some() || record.has_times_after(self.horizon) {
+                shelf.patches.get_or_insert_default().keep_times(record, self.horizon);
             }
             shelf.want.take();
         });

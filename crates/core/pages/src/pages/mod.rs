@@ -70,6 +70,8 @@ pub struct Pages {
     latest: Time,
     /// No page has an undo record with a higher number. Versions that begin anew number on from here, and take none for their own.
     pub last_undo: u64,
+    /// Few tries are older than this.
+    pub horizon: Time,
     pub graveyard: Graveyard,
     /// Set while the node starts.
     pub ration: Option<Ration>,
@@ -101,6 +103,7 @@ impl Pages {
             sweep: None,
             latest: Time::ZERO,
             last_undo: 0,
+            horizon: Time::ZERO,
             graveyard: Graveyard::default(),
             ration: None,
             tier: None,

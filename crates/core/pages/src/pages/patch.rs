@@ -19,6 +19,10 @@ const KIND_SHIFT: u32 = PAGE_BYTES.ilog2();
 #[derive(Clone, Copy, Debug)]
 pub enum Patch<'a> {
     Zero,
+    /// No byte changes. These lines last did at that time, before the page was evicted.
+    Date {
+        lines: LineMask,
+    },
     Write {
         start: u16,
         bytes: &'a [u8],
@@ -40,7 +44,7 @@ impl<'a> Patch<'a> {
             Patch::Zero => LineMask::MAX,
             Patch::Write { start, bytes } => Extent { page: 0, start, len: bytes.len() as u16 }.lines(),
             Patch::Add { start, .. } => Extent { page: 0, start, len: WORD_BYTES as u16 }.lines(),
-            Patch::Scatter { lines, .. } => lines,
+            Patch::Scatter { lines, .. } | Patch::Date { lines } => lines,
         }
     }
 
@@ -51,12 +55,12 @@ impl<'a> Patch<'a> {
         }
     }
 
-    /// An add has none.
+    /// An add and a date have none.
     pub(super) fn each_write(self, mut take: impl FnMut(usize, &[u8])) {
         match self {
             Patch::Zero => take(0, &[0; PAGE_BYTES]),
             Patch::Write { start, bytes } => take(start.into(), bytes),
-            Patch::Add { .. } => {}
+            Patch::Add { .. } | Patch::Date { .. } => {}
             Patch::Scatter { runs, .. } => runs.iter().for_each(|(start, bytes)| take(start, bytes)),
         }
     }
@@ -78,6 +82,7 @@ impl<'a> Patch<'a> {
             Patch::Write { start, bytes } => (1, start, [bytes, &[]]),
             Patch::Add { start, delta } => (2, start, [&delta.to_le_bytes(), &[]]),
             Patch::Scatter { lines, runs } => (3, 0, [&lines.to_le_bytes(), runs.packed()]),
+            Patch::Date { lines } => (4, 0, [&lines.to_le_bytes(), &[]]),
         };
         let len = u16::try_from(payload[0].len() + payload[1].len()).expect("it is of one page");
         let (begin, size) = (packed.len(), HEADER_BYTES + usize::from(len) + SUM_BYTES);
@@ -104,6 +109,7 @@ impl<'a> Patch<'a> {
             0 => Patch::Zero,
             1 => Patch::Write { start, bytes: payload },
             2 => Patch::Add { start, delta: i64::from_le_bytes(payload.try_into().ok()?) },
+            4 => Patch::Date { lines: LineMask::from_le_bytes(payload.try_into().ok()?) },
             _ => {
                 let (lines, runs) = payload.split_first_chunk()?;
                 Patch::Scatter { lines: LineMask::from_le_bytes(*lines), runs: Runs::of_packed(runs) }

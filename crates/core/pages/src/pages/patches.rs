@@ -5,9 +5,10 @@
 //!
 //! So patches never take much more than the writes that made them, nor than their lines. And each is merged once.
 
-use holdfast_wire::space::{LineMask, PAGE_BYTES};
+use holdfast_wire::space::{LineMask, PAGE_BYTES, each_line};
 use holdfast_wire::time::Time;
 
+use super::Record;
 use super::merged::{MERGED_LINE_BYTES, Merged};
 use super::patch::{Patch, Stencil};
 
@@ -15,6 +16,8 @@ use super::patch::{Patch, Stencil};
 const LEAST_MERGED_BYTES: usize = PAGE_BYTES / 2;
 /// Fewer lines are never [sparse](Patches::is_sparse).
 const LEAST_SPARSE_LINES: usize = 8;
+/// More are not searched for a line's time. Such a page is about to be read in.
+const MOST_SEARCHED_BYTES: usize = 4 * PAGE_BYTES;
 
 #[derive(Clone, Debug, Default)]
 pub struct Patches {
@@ -25,9 +28,16 @@ pub struct Patches {
     settled_bytes: usize,
     /// The lines that they touch.
     packed_lines: LineMask,
+    /// The page has had no later change than this, but for the [timed](Patches::timed) ones.
+    settled_at: Time,
 }
 
 impl Patches {
+    /// For a page that has not changed since its image, nor after this time.
+    pub fn new(settled_at: Time) -> Patches {
+        Patches { settled_at, ..Patches::default() }
+    }
+
     /// These lines of a page that is being evicted.
     pub fn of_lines<'a>(lines: LineMask, read: impl Fn(usize) -> &'a [u8]) -> Patches {
         Patches { merged: Merged::of_lines(lines, read), ..Patches::default() }
@@ -59,6 +69,7 @@ impl Patches {
             settled_bytes: packed.len(),
             packed,
             packed_lines: self.packed_lines,
+            settled_at: self.settled_at,
         }
     }
 
@@ -75,8 +86,9 @@ impl Patches {
         self.packed_lines |= patch.lines();
     }
 
-    /// Nobody needs the past of any change so far.
-    pub fn settle(&mut self) {
+    /// Nobody needs the past of any change so far. None was after the page's time, which is given.
+    pub fn settle(&mut self, written_at: Time) {
+        self.settled_at = written_at;
         self.settled_bytes = self.packed.len();
         let growth_bytes =
             || (self.packed_lines & !self.merged.lines()).count_ones() as usize * MERGED_LINE_BYTES;
@@ -122,6 +134,34 @@ impl Patches {
         Patch::all_in(&self.packed[..self.settled_bytes]).for_each(|(patch, _)| patch.overlay(image));
     }
 
+    /// The page is being evicted. A try that is still open may ask when its lines changed, if that was after the `horizon`.
+    pub fn keep_times(&mut self, page: &Record, horizon: Time) {
+        if !page.has_times_after(horizon) {
+            return self.settle(page.written_at);
+        }
+        let mut recent = page.changed_lines(horizon);
+        self.settle(page.changed_at(!recent, Time::ZERO));
+        let time_of = |line: usize| page.changed_at(1 << line, Time::ZERO);
+        while recent != 0 {
+            let time = time_of(recent.trailing_zeros() as usize);
+            let lines =
+                each_line(recent).filter(|&it| time_of(it) == time).fold(0, |lines, it| lines | 1 << it);
+            self.push(Patch::Date { lines }, time);
+            recent &= !lines;
+        }
+    }
+
+    pub fn settled_at(&self) -> Time {
+        self.settled_at
+    }
+
+    /// None of these lines has changed since. None if that would take long to find out.
+    pub fn changed_at(&self, lines: LineMask) -> Option<Time> {
+        let times = self.timed().filter(|(patch, _)| patch.lines() & lines != 0).map(|(_, time)| time);
+        (self.packed.len() - self.settled_bytes <= MOST_SEARCHED_BYTES)
+            .then(|| times.fold(self.settled_at, Time::max))
+    }
+
     /// The changes that follow the settled ones.
     pub fn timed(&self) -> impl Iterator<Item = (Patch<'_>, Time)> {
         Patch::all_in(&self.packed[self.settled_bytes..])
@@ -145,7 +185,7 @@ mod tests {
 
     fn settle(patches: &mut Patches, patch: Patch<'_>) {
         patches.push(patch, Time(1));
-        patches.settle();
+        patches.settle(Time(1));
     }
 
     #[test]

@@ -93,6 +93,19 @@ impl Record {
         }
     }
 
+    /// Whether its lines have times of their own, and some is after this one.
+    pub(super) fn has_times_after(&self, time: Time) -> bool {
+        self.written_at > time && self.dated().is_some()
+    }
+
+    /// These lines of the warm page last changed at that time.
+    pub(super) fn date(&mut self, lines: LineMask, time: Time) {
+        self.written_at = self.written_at.max(time);
+        if let Body::Warm(content) = &mut self.body {
+            each_line(lines).for_each(|line| content.set_time_of(line, time));
+        }
+    }
+
     /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
     #[inline]
     pub fn changed_at(&self, lines: LineMask, early_enough: Time) -> Time {

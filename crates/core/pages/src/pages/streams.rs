@@ -196,7 +196,7 @@ impl Pages {
             let Some(record) = self.table.get(page).filter(|_| has_patches) else { return false };
             let can_stay = |shelf: &mut Shelf| {
                 shelf.patches.as_mut().is_some_and(|patches| {
-                    patches.settle();
+                    patches.settle(record.written_at);
                     patches.can_be_repeated() || planted(Bug::FoldRepeatsPatches)
                 })
             };

@@ -105,6 +105,7 @@ impl PageStore {
 
     /// Keeps what these readers need from now on, as far as the budget allows.
     pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize) {
+        self.pages.horizon = readers.horizon;
         let begin = || Versions::new(self.pages.latest(), budget_bytes, &self.pages);
         self.versions.get_or_insert_with(begin).set_readers(readers, budget_bytes);
     }

@@ -92,9 +92,11 @@ impl PageStore {
     }
 
     fn take_in(&mut self, arrival: &Arrival) {
+        let written_at = self.pages.stored(arrival.page).written_at;
         if let Some(patches) = self.pages.take_in(arrival) {
-            let keeps_past = self.needs_past(self.pages.stored(arrival.page).written_at);
+            let keeps_past = self.needs_past(written_at);
             patches.timed().for_each(|(patch, time)| self.redo(arrival.page, patch, time, keeps_past));
+            self.pages.date(arrival.page, 0, written_at);
             self.pages.keep_if_sparse(arrival.page, &patches);
         }
     }
@@ -114,6 +116,7 @@ impl PageStore {
             None => store.pages.redo(extent, bytes, time, |_| NO_UNDO),
         };
         match patch {
+            Patch::Date { lines } => self.pages.date(page, lines, time),
             Patch::Zero => redo(self, Extent::whole(page), &[0; PAGE_BYTES], None),
             Patch::Write { start, bytes } => {
                 redo(self, Extent { page, start, len: bytes.len() as u16 }, bytes, None)

@@ -23,6 +23,9 @@ impl Page<'_> {
     /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
     #[inline]
     pub fn changed_at(&self, lines: LineMask, early_enough: Time) -> Time {
+        if self.record.written_at > early_enough && self.record.is_cold() {
+            return self.store.pages.cold_changed_at(self.number, lines);
+        }
         self.record.changed_at(lines, early_enough)
     }
 

@@ -90,6 +90,9 @@ pub enum Fault {
     /// A node's machine is late, narrow, lossy or starved, sometimes with a program on it. Only in runs that ask for it.
     #[strum(disabled)]
     MachineLimps,
+    /// A disk's reads of cold pages hang, crawl or fail. Only in runs that ask for it.
+    #[strum(disabled)]
+    BadPageReads,
     /// See [`old_disks`]. Only in runs that ask for it.
     #[strum(disabled)]
     TwoOldDisks,
@@ -134,6 +137,7 @@ enum Remedy {
     StopCensoring,
     RestoreDisk(NodeId),
     ReadWell(NodeId),
+    ReadPagesWell(NodeId),
     Cure(Peer),
     Attach,
 }
@@ -308,6 +312,21 @@ impl Nemesis {
                 world.say(format_args!("*** n{node}'s disk has room for {room} bytes"));
                 world.coverage.note(Seen::FullDisk);
                 Some(Remedy::RestoreDisk(node))
+            }
+            Fault::BadPageReads => {
+                // Failures that last longer set a replica aside, and so spoil its disk.
+                blow.lasts = (blow.lasts + SECOND).min(4 * SECOND);
+                let (until, delay) = (world.now() + blow.lasts, spread(&mut world.rng, 20 * MILLI, SECOND));
+                let kind = world.rng.random_range(0..3);
+                let drive = world.drive(node);
+                match kind {
+                    0 => drive.reads_stalled_until = until,
+                    1 => drive.read_delay = delay,
+                    _ => drive.spoilt_read_share = 1.0,
+                }
+                let kind = ["hang".into(), format!("take {delay} us"), "fail".into()][kind].clone();
+                world.say(format_args!("*** n{node}'s reads of pages {kind}"));
+                Some(Remedy::ReadPagesWell(node))
             }
             Fault::FailedFlush => {
                 world.drive(node).fail_next_flush();
@@ -515,6 +534,11 @@ impl Nemesis {
             Remedy::ReadWell(node) => {
                 world.say(format_args!("*** n{node}'s disk reads well again"));
                 world.disk(node).read_well();
+            }
+            Remedy::ReadPagesWell(node) => {
+                world.say(format_args!("*** n{node}'s disk reads pages well again"));
+                world.drive(node).read_delay = 0;
+                world.drive(node).spoilt_read_share = super::SPOILT_READ_SHARE;
             }
             Remedy::Cure(peer) => world.cure(peer),
             Remedy::Attach => _ = self.load.attach(world),
