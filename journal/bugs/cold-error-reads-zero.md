@@ -19,3 +19,6 @@ An image's checksum is XXH3-64, seeded with its checkpoint's random name, so a d
 **Tests.** `a_read_of_pages_gives_no_bytes_that_the_disk_did_not_give`, `zeros_from_the_disk_never_pass_for_regular_data` and `a_refused_block_costs_none_of_the_pages_that_were_read_with_it`.
 
 **Cost.** One XXH3 of 4 KiB for each warm page that is folded or loaded on a node that is short of memory. The images take no more memory, since an offset now has 48 bits.
+
+**What the fix broke.** A start accepts a refused block whose checksum shows that it held zeros, and left such pages cold. They could now never be read, so a mended replica restarted for ever: 20 of 300 seeds with `--paging --rot`.
+A start now keeps those pages in memory (`a_page_with_a_refused_block_of_zeros_is_not_left_on_the_disk`).

@@ -263,9 +263,19 @@ pub(crate) enum Salvage {
 pub(crate) enum Part {
     /// A chunk, or a part of one that can be loaded by itself, with its offset in the file.
     Intact(u64, Bytes),
-    /// A damaged part, for which this one was found elsewhere.
+    /// A part that cannot be read back from the file. It was found elsewhere, or its checksum shows that the refused blocks held zeros.
     Spare(Bytes),
     Lost(LostRun),
+}
+
+impl Part {
+    /// For bytes from this offset that have their checksum.
+    fn checked(bytes: Bytes, offset: u64, reader: &Reader) -> Part {
+        match reader.was_refused(offset..offset + bytes.len() as u64) {
+            true => Part::Spare(bytes),
+            false => Part::Intact(offset, bytes),
+        }
+    }
 }
 
 /// Hands over a checkpoint's content, in order. `spares` are by their checksums.
@@ -283,7 +293,9 @@ pub(crate) fn read(
         && let Some(payload) = reader.payload(offset, header)
     {
         match header.kind {
-            Kind::Chunk => visit(Part::Intact(offset + CHUNK_HEADER_BYTES, Bytes::copy_from_slice(payload))),
+            Kind::Chunk => {
+                visit(Part::checked(Bytes::copy_from_slice(payload), offset + CHUNK_HEADER_BYTES, &reader))
+            }
             Kind::Seal => return Ok(Salvage::Whole),
             _ => chunks_are_over = true,
         }
@@ -335,9 +347,10 @@ fn salvage(
 ) -> Option<()> {
     let (chunks_end, aids) = find_aids(reader, offset)?;
     while offset < chunks_end {
-        if let Some(chunk) = reader.frame(offset, Kind::Chunk) {
-            visit(Part::Intact(offset + CHUNK_HEADER_BYTES, Bytes::copy_from_slice(chunk)));
-            offset += (HEADER_BYTES + chunk.len()) as u64;
+        if let Some(chunk) = reader.frame(offset, Kind::Chunk).map(Bytes::copy_from_slice) {
+            let start = offset + CHUNK_HEADER_BYTES;
+            offset = start + chunk.len() as u64;
+            visit(Part::checked(chunk, start, reader));
             continue;
         }
         let aid = reader.frame(*aids.get(&offset)?, Kind::Aid)?.to_vec();
@@ -353,7 +366,7 @@ fn salvage(
                     let sum = u64::from_le_bytes(run.sum);
                     visit(match spares.get(&sum) {
                         _ if checksum::sum(bytes) == sum => {
-                            Part::Intact(offset, Bytes::copy_from_slice(bytes))
+                            Part::checked(Bytes::copy_from_slice(bytes), offset, reader)
                         }
                         Some(spare) => Part::Spare(spare.clone()),
                         None => Part::Lost(LostRun { file, sum, pages: run.pages }),

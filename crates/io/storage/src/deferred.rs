@@ -183,14 +183,13 @@ impl Replayer {
         let offset = self.chunk_offset;
         let reader = self.open(Name::Checkpoint(file), offset)?;
         let header = reader.header(offset)?;
-        let payload = reader.payload(offset, header)?;
+        let payload = Bytes::copy_from_slice(reader.payload(offset, header)?);
         if header.kind == Kind::Chunk {
-            parts.push(ReplayPart::Chunk(
-                group,
-                file,
-                offset + CHUNK_HEADER_BYTES,
-                Bytes::copy_from_slice(payload),
-            ));
+            // Refused blocks may have held zeros, but their pages could not be left on the disk.
+            if reader.was_refused(offset..offset + header.frame_bytes()) {
+                return None;
+            }
+            parts.push(ReplayPart::Chunk(group, file, offset + CHUNK_HEADER_BYTES, payload));
         }
         self.chunk_offset += header.frame_bytes();
         if header.kind == Kind::Seal {

@@ -170,7 +170,7 @@ fn read_checkpoint(
     let mut spares = BTreeMap::new();
     if let Some((&file, &file_bytes)) = listing.checkpoints.get_key_value(&spare_parts_of(file)) {
         checkpoint::read(directory, file, file_bytes, &BTreeMap::new(), |part| {
-            if let checkpoint::Part::Intact(_, bytes) = part {
+            if let checkpoint::Part::Intact(_, bytes) | checkpoint::Part::Spare(bytes) = part {
                 spares.insert(checksum::sum(&bytes), bytes);
             }
         })?;

@@ -169,3 +169,21 @@ fn a_running_replica_that_loses_half_of_its_checkpoint_is_repaired_within_its_me
     scene.await_agreement();
     assert_eq!(scene.processes(), processes, "a node has restarted");
 }
+
+/// A start can tell by a checksum that a refused block held zeros. A read of the cold page cannot.
+#[test]
+fn a_page_with_a_refused_block_of_zeros_is_not_left_on_the_disk() {
+    let mut scene = Scene::all_cold(Setup { layout: Setup::new(1, 3, 1).layout, ..setup() });
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    let disk = scene.world.disk(0);
+    for (name, _) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("checkpoint")) {
+        if let Some(at) = disk.peek(&name).windows(8).position(|bytes| bytes == label(1)) {
+            disk.refuse_block(&name, at + PAGE_BYTES / 2);
+        }
+    }
+    scene.world.start(0);
+    let processes = scene.processes();
+    scene.assert_whole(0..PAGES);
+    scene.await_sound_disk(0);
+    assert_eq!(scene.processes(), processes, "the node has restarted");
+}
