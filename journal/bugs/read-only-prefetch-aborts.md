@@ -1,16 +1,16 @@
 ---
-status: open
-kind: crashes
-summary: A read-only prefetch of many scattered words takes a page for each, and can end a program that has a memory limit. 3 MB take 1.7 GB.
-workaround: Prefetch in parts, or in a writing section.
-tests: [`read-only-prefetch-aborts`](../../testing/cases/cases/read-only-prefetch-aborts.py)
+status: fixed
 ---
-# read-only-prefetch-aborts: a read-only prefetch is counted by its bytes (open)
+# read-only-prefetch-aborts: a read-only prefetch of 3 MB took 1.7 GB, and aborted the process
+
+**How it showed.** A read-only section prefetched 400,000 scattered words. Under `ulimit -v` of 1.2 GB the process aborted.
 
 **Found by.** A model, in its check of the library and its client at release 0.4.0.
 
-**How it shows.** A read-only prefetch of many scattered words takes a page for each, and can end a program that has a memory limit. 3 MB take 1.7 GB.
+**Cause.** A read-only try pins a whole page for each range, but the check of memory was asked about the ranges' own bytes.
 
-**Cause.** The try holds a whole page for each range, but asks its memory limit only about the bytes.
+**Fix.** That of [wide-prefetch-wraps](wide-prefetch-wraps.md): it counts pages, and fetches only the lines if the pages would pass 128 MiB.
 
-**Why it is open.** No fix has been tried yet. One to try: count a page for each range.
+**Test.** [`read-only-prefetch-aborts`](../../testing/cases/cases/read-only-prefetch-aborts.py).
+
+**Cost.** So wide a prefetch no longer fills the cache.

@@ -4,7 +4,6 @@ A program with 1.2 GB of addresses prefetches 400,000 scattered words, which are
 refused. In the control the section is a writing one."""
 from lab import *
 
-KNOWN = ("read-only-prefetch-aborts", "the program crashed")
 SHARE = 0.2
 
 
