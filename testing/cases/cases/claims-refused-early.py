@@ -4,7 +4,6 @@
 That is below the 100,000 which the refusal itself names, and no document has any limit. In the control they claim in sections."""
 from lab import *
 
-KNOWN = ("claims-refused-early", "HF_NO_SPACE with at most")
 SHARE = 0.3
 
 

@@ -115,7 +115,7 @@ pub async fn wait(
     }
     expect_unbroken(section, queue).await?;
     expect_begun(round, open)?;
-    claims::patrol(section, queue, false);
+    claims::patrol(section, queue);
     if !timeout.is_zero() && section.wait_for_change(timeout).await? {
         return Err(Error::Conflict(None));
     }

@@ -10,16 +10,17 @@ use futures_util::{FutureExt, StreamExt, stream};
 use holdfast_client::Mode;
 
 use super::handle::{Contents, Handle, invalid};
-use super::queue::{await_entry, check, check_value, choose};
+use super::queue::{await_entry, check, check_value};
 use super::shard::Shard;
 use super::slots::{self, Slot};
-use crate::space::patrols::{Search, Sections};
+use crate::space::patrols::{Found, Search, Sections, Visit};
 use crate::space::witnesses::was_destroyed;
 use crate::{Addr, AsyncSection, Error, Result, Space, chance};
 
 /// How many of a shard's lapsed claims one section takes back, and how many such sections run at once.
 const RETURNS_PER_SECTION: usize = 64;
 const RETURNING_SECTIONS: usize = 8;
+pub(super) const SEARCH: Search = |sections, key| return_lapsed(sections, cast(key)).boxed_local();
 
 crate::plain! {
     /// Names one claim, in any language: `hf_claim` in C.
@@ -52,32 +53,31 @@ pub async fn claim(
 ) -> Result<Option<(u64, Ticket)>> {
     check_value(queue, value)?;
     section.expect_own_epoch()?;
-    // A program that starts after the others have died must not take the queue for finished.
-    if !begin_patrol(section, queue, time_limit)? && choose(section, queue).await?.is_none() {
-        Box::pin(section.await_patrol(cast(*queue))).await?;
-    }
-    let Some(shard) = await_entry(section, queue, wait).await? else { return Ok(None) };
+    check_limit(time_limit)?;
+    patrol(section, queue);
+    let Some(shard) = await_entry(section, queue, wait).await? else {
+        // A program that starts after the others have died must not take the queue for finished.
+        if !patrol(section, queue).follows_search() {
+            Box::pin(section.await_search(cast(*queue))).await?;
+        }
+        return Ok(None);
+    };
     let addr = slots::find_free(section, queue, shard).await?;
-    let (ticket, due) = (Ticket::new(addr.0, chance::unshared().max(1)), due(section.space(), time_limit));
+    let (ticket, due) =
+        (Ticket::new(addr.0, chance::unshared().max(1)), due(patrol(section, queue), time_limit));
     Ok(fill(section, queue, shard, ticket, due, value).await?.map(|priority| (priority, ticket)))
 }
 
-/// Refuses a claim that cannot be made. Otherwise it has the queue searched for lapsed ones, and returns whether it has been.
-pub(super) fn begin_patrol(
-    section: &mut AsyncSection,
-    queue: &Handle,
-    time_limit: Option<Duration>,
-) -> Result<bool> {
-    section.check()?;
+pub(super) fn check_limit(time_limit: Option<Duration>) -> Result<()> {
     if time_limit == Some(Duration::ZERO) {
         return Err(invalid("a claim's time limit must be above zero: give none if it is to have none"));
     }
-    Ok(patrol(section, queue, time_limit.is_some()))
+    Ok(())
 }
 
-/// For [`Slot::due`].
-pub(super) fn due(space: &Space, time_limit: Option<Duration>) -> u64 {
-    time_limit.map_or(u64::MAX, |limit| micros(space.0.patrols.now().saturating_add(limit)))
+/// For the [`Slot::due`] of a claim that this visit is about to make. The queue is searched then.
+pub(super) fn due(visit: &Visit, time_limit: Option<Duration>) -> u64 {
+    time_limit.map_or(u64::MAX, |limit| micros(visit.set_limit(limit)))
 }
 
 /// Moves the shard's next entry to the ticket's slot, and returns its priority.
@@ -102,10 +102,9 @@ pub(super) async fn fill(
     Ok(Some(priority))
 }
 
-/// Has this process take back the queue's lapsed claims from now on. Returns whether it has looked since the last fence.
-pub(super) fn patrol(section: &AsyncSection, queue: &Handle, has_time_limit: bool) -> bool {
-    let search: Search = |sections, key| return_lapsed(sections, cast(key)).boxed_local();
-    section.patrol(cast(*queue), search, has_time_limit)
+/// Has this process take back the queue's lapsed claims from now on. The try must be open.
+pub(super) fn patrol<'a>(section: &'a mut AsyncSection, queue: &Handle) -> &'a Visit {
+    section.visit(cast(*queue), SEARCH)
 }
 
 /// Ends the claim, and its entry is gone for good. Returns that entry's value.
@@ -183,24 +182,42 @@ fn micros(time: Duration) -> u64 {
 fn has_lapsed(space: &Space, slot: &Slot) -> bool {
     slot.cluster != space.cluster_hash()
         || space.0.first_lane.shared.is_fenced(slot.epoch)
-        || slot.due <= micros(space.0.patrols.now()) && space.0.lane_with(slot.epoch).is_some()
+        || slot.due <= micros(space.0.patrols.now()) && is_own(space, slot)
 }
 
-/// Puts back the entries of all claims that have lapsed, and returns whether the queue exists.
-async fn return_lapsed(sections: &Sections, queue: Handle) -> Result<bool> {
+fn is_own(space: &Space, slot: &Slot) -> bool {
+    space.0.lane_with(slot.epoch).is_some()
+}
+
+/// Puts back the entries of all claims that have lapsed.
+async fn return_lapsed(sections: &Sections, queue: Handle) -> Result<Found> {
     let list = async |section: &mut AsyncSection| slots::list(section, &queue).await;
     let mut held = match sections.begin_in(Mode::ReadOnly).run(list).await {
-        Err(error) if error == was_destroyed(queue.addr()) => return Ok(false),
+        Err(error) if error == was_destroyed(queue.addr()) => return Ok(Found::NoQueue),
         held => held?,
     };
-    held.retain(|it| has_lapsed(&sections.space, &it.slot));
-    held.sort_by_key(|it| it.slot.shard);
-    let by_shard = held.chunk_by(|a, b| a.slot.shard == b.slot.shard);
+    let mut lapsed = Vec::from_iter(held.extract_if(.., |it| has_lapsed(&sections.space, &it.slot)));
+    lapsed.sort_by_key(|it| it.slot.shard);
+    let by_shard = lapsed.chunk_by(|a, b| a.slot.shard == b.slot.shard);
     let batches = by_shard.flat_map(|of_shard| of_shard.chunks(RETURNS_PER_SECTION));
-    let returns =
-        batches.map(|batch| sections.begin().run(async |section| return_all(section, &queue, batch).await));
+    let returns = batches.map(|batch| return_what_fits(sections, &queue, batch));
     let results: Vec<Result<()>> = stream::iter(returns).buffer_unordered(RETURNING_SECTIONS).collect().await;
-    results.into_iter().collect::<Result<()>>().map(|()| true)
+    results.into_iter().collect::<Result<()>>()?;
+    let limits = held.iter().filter(|it| it.slot.due != u64::MAX && is_own(&sections.space, &it.slot));
+    Ok(Found::Queue(limits.map(|it| Duration::from_micros(it.slot.due)).min()))
+}
+
+/// A full space may have room for only some of them, and an empty shard always has room for one.
+async fn return_what_fits(sections: &Sections, queue: &Handle, batch: &[slots::Held]) -> Result<()> {
+    let put_back = |batch| sections.begin().run(async move |section| return_all(section, queue, batch).await);
+    match put_back(batch).await {
+        Err(Error::NoSpace(_)) => {}
+        result => return result,
+    }
+    for one in batch.chunks(1) {
+        put_back(one).await?;
+    }
+    Ok(())
 }
 
 async fn return_all(section: &mut AsyncSection, queue: &Handle, batch: &[slots::Held]) -> Result<()> {

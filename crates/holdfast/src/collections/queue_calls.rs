@@ -5,7 +5,7 @@
 use std::future::pending;
 use std::time::{Duration, Instant};
 
-use bytemuck::{Zeroable, bytes_of, pod_read_unaligned};
+use bytemuck::{Zeroable, bytes_of, cast, pod_read_unaligned};
 
 use super::claims::{self, Ticket};
 use super::handle::{Handle, MAX_ITEM_BYTES, invalid, whole};
@@ -14,6 +14,7 @@ use super::shard::Shard;
 use super::slots;
 use crate::lookouts::Finding;
 use crate::space::BuiltIn;
+use crate::space::patrols::Visit;
 use crate::{AsyncSection, Error, Result, Section, Space, block_on, chance};
 
 /// Other releases run these calls too, so a change to [`Request`], to [`Answer`] or to what they mean needs another name.
@@ -75,16 +76,22 @@ pub fn call_claim(
     time_limit: Option<Duration>,
 ) -> Result<Option<(u64, Ticket)>> {
     check_value(queue, value)?;
-    let has_searched = claims::begin_patrol(&mut space.begin_async(), queue, time_limit)?;
+    claims::check_limit(time_limit)?;
+    space.begin_async().check()?;
+    let mut visit = Visit::begin(space, cast(*queue), claims::SEARCH);
     loop {
-        let (due, token) = (claims::due(space, time_limit), chance::unshared().max(1));
+        let (due, token) = (claims::due(&visit, time_limit), chance::unshared().max(1));
+        visit.is_in_doubt = true;
         let answer =
             call(space, Request { queue: *queue, operation: CLAIM, number: due, token }, &[], value)?;
+        visit.is_in_doubt = false;
         match answer.found {
             ENTRY => return Ok(Some((answer.number, Ticket::new(answer.slot, token)))),
-            NO_SLOT => add_table(space, queue, answer.number as usize)?,
-            _ if has_searched => return Ok(None),
-            // Dead workers' claims may be about to come back, and a section waits for that.
+            NO_SLOT if answer.number < slots::MAX_TABLES as u64 => {
+                add_table(space, queue, answer.number as usize)?
+            }
+            NOTHING if visit.follows_search() => return Ok(None),
+            // Only a section looks at every slot, or waits for dead workers' claims to come back.
             _ => {
                 let claim = async |section: &mut AsyncSection| {
                     claims::claim(section, queue, value, Duration::ZERO, time_limit).await
@@ -113,8 +120,11 @@ pub fn call_until_found<T>(
     }
 }
 
-/// Sleeps as [`pop_wait`](queue::pop_wait) does, and says whether the queue has an entry.
+/// Sleeps as [`pop_wait`](queue::pop_wait) does, and says whether the queue has an entry. Lapsed claims come back meanwhile.
 pub async fn await_any(section: &mut AsyncSection, queue: &Handle, timeout: Duration) -> Result<bool> {
+    queue::check(queue)?;
+    section.check()?;
+    claims::patrol(section, queue);
     Ok(await_entry(section, queue, timeout).await?.is_some())
 }
 

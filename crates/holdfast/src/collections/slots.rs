@@ -6,6 +6,7 @@
 
 use holdfast_wire::space::LINE_BYTES;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::block::HEADER_BYTES;
@@ -17,9 +18,12 @@ use crate::{Addr, AsyncSection, Error, Ptr, Result, chance};
 const FIRST_SLOTS: usize = 3;
 /// How many slots in a row a claim looks at, in each further table.
 const WINDOW: usize = 8;
+/// Likewise once no table can be added, when it looks at them all.
+const WIDE_WINDOW: usize = 1024;
+pub(super) const MAX_TABLES: usize = LINE_BYTES / 8;
 
 /// The addresses of the further tables, and then zeros.
-type Directory = [u64; LINE_BYTES / 8];
+type Directory = [u64; MAX_TABLES];
 
 crate::plain! {
     /// What a slot has before its entry. A free one's token is 0.
@@ -95,7 +99,33 @@ pub(super) async fn find_free(section: &mut AsyncSection, queue: &Handle, shard:
     if let Some(addr) = free_among(section, queue, &windows, directory).await? {
         return Ok(addr);
     }
-    add_table(section, queue, directory, tables.len()).await
+    if tables.len() < MAX_TABLES {
+        return add_table(section, queue, directory, tables.len()).await;
+    }
+    Box::pin(search_all(section, queue, &tables, directory)).await
+}
+
+async fn search_all(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    tables: &[Slots],
+    directory: Addr,
+) -> Result<Addr> {
+    section.time_each_step();
+    let len = WIDE_WINDOW * slot_bytes(queue);
+    let windows_of =
+        |&(addr, bytes): &Slots| (0..bytes).step_by(len).map(move |at| (after(addr, at), len.min(bytes)));
+    let mut windows = Vec::from_iter(tables.iter().flat_map(windows_of));
+    windows.shuffle(&mut chance::rng());
+    for window in windows {
+        if let Some(addr) = free_among(section, queue, &[window], directory).await? {
+            return Ok(addr);
+        }
+    }
+    let count = FIRST_SLOTS + tables.iter().map(|&(_, bytes)| bytes / slot_bytes(queue)).sum::<usize>();
+    Err(Error::NoSpace(format!(
+        "a shard of this queue has {count} claims, and can have no more: complete some, or use more shards"
+    )))
 }
 
 /// Like [`find_free`], in an executor. Each run of a call must look at the same slots, and each call at others, or they would all wait
@@ -140,18 +170,13 @@ async fn add_directory(section: &mut AsyncSection, queue: &Handle, shard: Shard)
     shard.set_slots(section, directory).await.map(|()| directory)
 }
 
-/// The directory has `count` so far.
+/// The directory has `count` so far, and room for another.
 async fn add_table(
     section: &mut AsyncSection,
     queue: &Handle,
     directory: Addr,
     count: usize,
 ) -> Result<Addr> {
-    if count == Directory::default().len() {
-        return Err(Error::NoSpace(
-            "a shard of this queue has over 100,000 claims: complete some, or use more shards".into(),
-        ));
-    }
     let table = section.alloc(table_bytes(queue, count), directory).await?;
     section.store(Ptr::at(after(directory, 8 * count)), &table.0).map(|()| table)
 }

@@ -1,57 +1,136 @@
-//! The queues on which this process has claimed or waited, and when each is next searched for claims that have lapsed.
+//! The queues on which this process claims or waits, and when each is next searched for claims that have lapsed.
 //!
-//! The [sweeper's](super::load::sweeper) thread does the searching: when a queue is first used, whenever an epoch has ended, and
-//! twice a second if this process sets time limits there. No answer depends on any of these times.
+//! The [sweeper's](super::load::sweeper) thread does the searching, each queue's by itself: when it is first used, whenever an epoch has
+//! ended, and when one of this process's time limits there passes. No claim ends twice, whatever these times are.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{LocalBoxFuture, join_all};
+use futures_util::future::LocalBoxFuture;
+use holdfast_wire::identity::TimelineId;
 use rustc_hash::FxHashMap;
 
 pub(crate) use super::beside::Sections;
 use crate::lock::lock;
-use crate::{AsyncSection, Result};
+use crate::{AsyncSection, Error, Result, Space};
 
 /// How often the sweeper asks whether a search is due.
 pub(super) const TICK: Duration = Duration::from_millis(100);
-/// Between searches for time limits, and after one that failed.
-const SHORT_PAUSE: Duration = Duration::from_millis(500);
-/// Between other searches, which serve to forget a queue that was destroyed.
-const LONG_PAUSE: Duration = Duration::from_secs(60);
+/// The least time between two searches for time limits, and after one that failed.
+const PAUSE: Duration = Duration::from_millis(500);
+/// A commit that was left in doubt has taken effect by then, or never will, or keeps its lines locked.
+const LONGEST_DOUBT: Duration = Duration::from_secs(60);
 const SEARCH_CHECK_EVERY: Duration = Duration::from_millis(5);
+/// So many queues are searched after a fence although no section is using them.
+const RECENT_QUEUES: usize = 1024;
 
 /// A queue's handle.
 pub(crate) type Key = [u64; 4];
-/// Returns whether the queue exists.
-pub(crate) type Search = for<'a> fn(&'a Sections, Key) -> LocalBoxFuture<'a, Result<bool>>;
+pub(crate) type Search = for<'a> fn(&'a Sections, Key) -> LocalBoxFuture<'a, Result<Found>>;
+
+/// What a search has left.
+pub(crate) enum Found {
+    NoQueue,
+    /// With the first of this process's time limits that is still to pass.
+    Queue(Option<Duration>),
+}
+
+/// How many epochs have ended.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Fences {
+    timeline: TimelineId,
+    count: u64,
+}
+
+impl Fences {
+    pub fn now(space: &Space) -> Fences {
+        let shared = &space.0.first_lane.shared;
+        Fences { timeline: shared.timeline(), count: shared.fenced_count() }
+    }
+}
 
 pub(crate) struct Patrols {
     began: Instant,
-    queues: Mutex<FxHashMap<Key, Patrol>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    queues: FxHashMap<Key, Patrol>,
+    /// When each is due, unless it has no search to come, or one under way.
+    schedule: BTreeSet<(Duration, Key)>,
+    /// The last few to be used, in that order.
+    recent: BTreeMap<u64, Key>,
+    /// As the schedule has taken them into account.
+    fences: Option<Fences>,
 }
 
 struct Patrol {
     search: Search,
-    has_time_limits: bool,
-    used_at: Instant,
-    /// How many epochs had ended when the last search that succeeded began.
-    fenced_count: Option<u64>,
-    /// When the last search ended, and whether it succeeded.
-    last: Option<(Instant, bool)>,
+    /// Its keys in `schedule` and `recent`.
+    due_at: Option<Duration>,
+    turn: Option<u64>,
+    visits: usize,
+    in_doubt_until: Duration,
+    /// The first of this process's time limits that no search has dealt with.
+    limit: Option<Duration>,
+    is_under_way: bool,
+    /// As they were when the last search began, if it succeeded.
+    searched: Option<Fences>,
+    /// When the last search ended, and why if it failed.
+    last: Option<(Duration, Option<Error>)>,
 }
 
 impl Patrol {
-    fn is_due(&self, fenced_count: u64) -> bool {
-        let Some((ended_at, has_succeeded)) = self.last else { return true };
-        let pause = if self.has_time_limits || !has_succeeded { SHORT_PAUSE } else { LONG_PAUSE };
-        ended_at.elapsed() >= pause || has_succeeded && self.fenced_count != Some(fenced_count)
+    /// Whether a claim may yet commit that a search which begins now would not see.
+    fn is_in_use(&self, now: Duration) -> bool {
+        self.visits > 0 || now < self.in_doubt_until
+    }
+
+    fn next_search(&self, fences: Option<Fences>) -> Option<Duration> {
+        let rested_at = self.last.as_ref().map_or(Duration::ZERO, |(at, _)| *at + PAUSE);
+        let has_failed = matches!(self.last, Some((_, Some(_))));
+        let is_wanted = self.visits > 0 || self.turn.is_some();
+        if is_wanted && (self.searched.is_none() || self.searched != fences) {
+            return Some(if has_failed { rested_at } else { Duration::ZERO });
+        }
+        self.limit.map(|limit| limit.max(rested_at))
+    }
+
+    fn note_limit(&mut self, limit: Option<Duration>) {
+        self.limit = self.limit.into_iter().chain(limit).min();
+    }
+}
+
+impl State {
+    /// Changes a queue's patrol. Then it schedules its next search, or forgets it if nothing is left to do there.
+    fn update<T>(&mut self, key: Key, change: impl FnOnce(&mut Patrol) -> T) -> Option<T> {
+        let patrol = self.queues.get_mut(&key)?;
+        let result = change(patrol);
+        let due_at = patrol.next_search(self.fences).filter(|_| !patrol.is_under_way);
+        if due_at != patrol.due_at {
+            if let Some(former) = std::mem::replace(&mut patrol.due_at, due_at) {
+                self.schedule.remove(&(former, key));
+            }
+            self.schedule.extend(due_at.map(|at| (at, key)));
+        }
+        if due_at.is_none() && !patrol.is_under_way && patrol.visits == 0 && patrol.turn.is_none() {
+            self.queues.remove(&key);
+        }
+        Some(result)
+    }
+
+    fn drop_from_recent(&mut self, key: Key) {
+        if let Some(turn) = self.update(key, |patrol| patrol.turn.take()).flatten() {
+            self.recent.remove(&turn);
+        }
     }
 }
 
 impl Default for Patrols {
     fn default() -> Patrols {
-        Patrols { began: Instant::now(), queues: Mutex::default() }
+        Patrols { began: Instant::now(), state: Mutex::default() }
     }
 }
 
@@ -62,70 +141,176 @@ impl Patrols {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        lock(&self.queues).is_empty()
+        lock(&self.state).queues.is_empty()
     }
 
-    pub(super) fn due(&self, fenced_count: u64) -> Vec<(Key, Search)> {
-        let queues = lock(&self.queues);
-        queues.iter().filter(|(_, it)| it.is_due(fenced_count)).map(|(&key, it)| (key, it.search)).collect()
-    }
-
-    pub(super) async fn search(&self, sections: &Sections, due: Vec<(Key, Search)>, fenced_count: u64) {
-        let search_one = async |(key, search): (Key, Search)| {
-            let exists = search(sections, key).await;
-            let mut queues = lock(&self.queues);
-            let Some(patrol) = queues.get_mut(&key) else { return };
-            patrol.last = Some((Instant::now(), exists.is_ok()));
-            if exists.is_ok() {
-                patrol.fenced_count = Some(fenced_count);
+    /// The searches that are due. Each must be run to its end.
+    pub(super) fn begin_searches<'a>(&'a self, sections: &'a Sections) -> Vec<impl Future<Output = ()> + 'a> {
+        let (fences, now) = (Fences::now(&sections.space), self.now());
+        let mut state = lock(&self.state);
+        if state.fences.replace(fences) != Some(fences) {
+            for key in Vec::from_iter(state.queues.keys().copied()) {
+                state.update(key, |_| {});
             }
-            // Not at once, since the try that creates it may still be open.
-            if exists == Ok(false) && patrol.used_at.elapsed() >= LONG_PAUSE {
-                queues.remove(&key);
-            }
+        }
+        let due = Vec::from_iter(state.schedule.iter().take_while(|it| it.0 <= now).map(|it| it.1));
+        let begin = |patrol: &mut Patrol| {
+            patrol.is_under_way = true;
+            (patrol.search, patrol.limit.take(), patrol.is_in_use(now))
         };
-        join_all(due.into_iter().map(search_one)).await;
+        let begun = due.into_iter().filter_map(|key| Some((key, state.update(key, begin)?)));
+        let searches = begun.map(|(key, (search, limit, is_in_use))| async move {
+            let found = search(sections, key).await;
+            self.end_search(key, fences, limit.filter(|_| is_in_use || found.is_err()), found, is_in_use);
+        });
+        searches.collect()
     }
 
-    fn has_searched(&self, key: Key, fenced_count: u64) -> bool {
-        lock(&self.queues).get(&key).is_none_or(|patrol| patrol.fenced_count >= Some(fenced_count))
+    /// `limit`: one that the search may not have dealt with.
+    fn end_search(
+        &self,
+        key: Key,
+        fences: Fences,
+        limit: Option<Duration>,
+        found: Result<Found>,
+        was_in_use: bool,
+    ) {
+        let mut state = lock(&self.state);
+        let is_gone = state.update(key, |patrol| {
+            patrol.is_under_way = false;
+            patrol.last = Some((self.now(), found.as_ref().err().cloned()));
+            patrol.note_limit(limit);
+            patrol.searched = found.is_ok().then_some(fences);
+            if let Ok(Found::Queue(next_limit)) = found {
+                patrol.note_limit(next_limit);
+            }
+            // The try that creates a queue may also be the first to use it.
+            matches!(found, Ok(Found::NoQueue)) && !was_in_use && patrol.visits == 0
+        });
+        if is_gone == Some(true) {
+            state.drop_from_recent(key);
+        }
+    }
+}
+
+/// A try's or a call's use of a queue, which is searched at least for as long as this lasts.
+pub(crate) struct Visit {
+    space: Space,
+    key: Key,
+    /// If the queue had been searched since the last fence when the visit began.
+    searched: Option<Fences>,
+    /// Set while its claims are being committed.
+    pub is_in_doubt: bool,
+}
+
+impl Visit {
+    pub fn begin(space: &Space, key: Key, search: Search) -> Visit {
+        let fences = Fences::now(space);
+        let mut state = lock(&space.0.patrols.state);
+        let new = || Patrol {
+            search,
+            due_at: None,
+            turn: None,
+            visits: 0,
+            in_doubt_until: Duration::ZERO,
+            limit: None,
+            is_under_way: false,
+            searched: None,
+            last: None,
+        };
+        let is_new = !state.queues.contains_key(&key);
+        let searched = state.queues.entry(key).or_insert_with(new).searched.filter(|&it| it == fences);
+        let turn = state.recent.last_key_value().map_or(0, |(last, _)| last + 1);
+        let former_turn = state.update(key, |patrol| {
+            patrol.visits += 1;
+            patrol.turn.replace(turn)
+        });
+        if let Some(former) = former_turn.flatten() {
+            state.recent.remove(&former);
+        }
+        state.recent.insert(turn, key);
+        if state.recent.len() > RECENT_QUEUES
+            && let Some((_, &oldest)) = state.recent.first_key_value()
+        {
+            state.drop_from_recent(oldest);
+        }
+        drop(state);
+        if is_new {
+            space.0.sweeper.call();
+        }
+        Visit { space: space.clone(), key, searched, is_in_doubt: false }
+    }
+
+    /// Has the queue searched once this time limit, which begins now, has passed. Returns when that is.
+    pub fn set_limit(&self, time_limit: Duration) -> Duration {
+        let patrols = &self.space.0.patrols;
+        let limit = patrols.now().saturating_add(time_limit);
+        lock(&patrols.state).update(self.key, |patrol| patrol.note_limit(Some(limit)));
+        limit
+    }
+
+    /// Whether every fence so far had been followed by a search before the visit began. Only then is an empty queue empty for sure.
+    pub fn follows_search(&self) -> bool {
+        self.searched == Some(Fences::now(&self.space))
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        if self.space.0.is_inherited() {
+            return;
+        }
+        let patrols = &self.space.0.patrols;
+        lock(&patrols.state).update(self.key, |patrol| {
+            patrol.visits -= 1;
+            if self.is_in_doubt {
+                patrol.in_doubt_until = patrols.now() + LONGEST_DOUBT;
+            }
+        });
     }
 }
 
 impl AsyncSection {
-    /// Has the queue searched from now on. Returns whether it has been since the last fence.
-    pub(crate) fn patrol(&self, key: Key, search: Search, has_time_limit: bool) -> bool {
-        let space = &self.space().0;
-        let fenced_count = space.first_lane.shared.fenced_count();
-        let used_at = Instant::now();
-        let mut queues = lock(&space.patrols.queues);
-        let new = Patrol { search, has_time_limits: false, used_at, fenced_count: None, last: None };
-        let patrol = queues.entry(key).or_insert(new);
-        patrol.has_time_limits |= has_time_limit;
-        patrol.used_at = used_at;
-        let is_new = patrol.last.is_none();
-        let has_searched = patrol.fenced_count >= Some(fenced_count);
-        drop(queues);
-        if is_new {
-            space.sweeper.call();
+    /// The try's visit to this queue.
+    pub(crate) fn visit(&mut self, key: Key, search: Search) -> &Visit {
+        if self.visits.last().is_none_or(|visit| visit.key != key) {
+            self.visits.push(Visit::begin(self.space(), key, search));
         }
-        has_searched
+        self.visits.last().expect("there is one now")
     }
 
-    /// Waits for that search, and fails with a conflict if it has changed what the try has read.
-    pub(crate) async fn await_patrol(&mut self, key: Key) -> Result<()> {
+    /// Waits until the queue, which the try is visiting, has been searched since the last fence. It fails with a conflict as soon as
+    /// what the try has read changes, and as unavailable if no search succeeds within the timeout.
+    pub(crate) async fn await_search(&mut self, key: Key) -> Result<()> {
         let space = self.space().clone();
-        let fenced_count = space.0.first_lane.shared.fenced_count();
+        let wanted = Fences::now(&space);
         let mut timer = self.others().begin();
         timer.attempt.leave_uncounted();
         self.attempt.stand_aside();
+        self.time_each_step();
         space.0.sweeper.call();
-        let began = Instant::now();
-        // If the search cannot succeed, the claims stay where they are, and the queue is as empty as it seems.
-        while !space.0.patrols.has_searched(key, fenced_count) && began.elapsed() < space.timeout() / 2 {
+        let (began, mut next_look) = (Instant::now(), TICK);
+        loop {
+            let (searched, last) = {
+                let state = lock(&space.0.patrols.state);
+                (state.queues[&key].searched, state.queues[&key].last.clone())
+            };
+            let has_searched = searched.is_some_and(|it| {
+                it == Fences::now(&space) || it.timeline == wanted.timeline && it.count >= wanted.count
+            });
+            let waited = began.elapsed();
+            if has_searched || waited >= next_look.min(space.timeout()) {
+                self.attempt.catch_up().await.map_err(|failure| self.explain(failure))?;
+                next_look = waited + TICK;
+            }
+            if has_searched {
+                return Ok(());
+            }
+            if waited >= space.timeout() {
+                return Err(self.fail(not_searched(last.and_then(|(_, error)| error))));
+            }
             timer.attempt.pause(SEARCH_CHECK_EVERY).await.map_err(|it| self.fail(timer.explain(it)))?;
         }
-        self.attempt.catch_up().await.map_err(|failure| self.explain(failure))
     }
 
     /// Fails unless it is a writing section that runs in its own program, whose epoch a claim can then have.
@@ -136,10 +321,19 @@ impl AsyncSection {
             return Err(self.explain(failure));
         }
         if self.is_read_only() || self.load.is_some() {
-            return Err(crate::Error::Invalid(
+            return Err(Error::Invalid(
                 "a read-only section or a load cannot claim a job: claim it in an ordinary section".into(),
             ));
         }
         Ok(())
+    }
+}
+
+fn not_searched(why: Option<Error>) -> Error {
+    let what = "the queue seems empty, but lost workers' claims could not be put back in time";
+    match why {
+        Some(Error::NoSpace(why)) => Error::NoSpace(format!("{what}: {why}")),
+        Some(why) => Error::Unavailable(format!("{what}: {why}")),
+        None => Error::Unavailable(what.into()),
     }
 }

@@ -6,14 +6,14 @@ use crate::*;
 
 const ENTRIES: u64 = 600;
 
-fn small() -> (Cluster, Space) {
+pub fn small() -> (Cluster, Space) {
     let cluster = Cluster::start_with(1, 2, |layout| layout.space_bytes = 32 << 20);
     let space = attach(&cluster);
     (cluster, space)
 }
 
 /// Allocates all that is free.
-fn fill(space: &Space) {
+pub fn fill(space: &Space) {
     for len in [1 << 20, 64 << 10, 4 << 10, 256, 16] {
         while space.run(|section| section.alloc(len, Addr::NULL)).is_ok() {}
     }

@@ -4,6 +4,7 @@ mod calls;
 mod faults;
 mod full;
 mod idle;
+mod searches;
 mod sync;
 mod time_limits;
 

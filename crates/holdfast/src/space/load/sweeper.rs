@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Condvar, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Condvar, Mutex, PoisonError, mpsc};
+use std::task::{Context, Poll, Wake, Waker};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{AbortHandle, abortable, join};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use holdfast_client::Mode;
 use holdfast_transport::spawn_without_signals;
 
@@ -18,7 +20,7 @@ use super::{Sections, record};
 use crate::heap::roots;
 use crate::lock::lock;
 use crate::space::patrols::TICK;
-use crate::{AsyncSection, Error, Result, Space, block_on};
+use crate::{AsyncSection, Error, Result, Space};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A home keeps freed pages until it has heard that no reader needs them.
@@ -27,7 +29,7 @@ const TIME_TO_DROP: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Sweeper {
     state: Mutex<State>,
-    called: Condvar,
+    alarm: Arc<Alarm>,
     is_at_work: AtomicBool,
 }
 
@@ -39,9 +41,7 @@ struct State {
     abandoned_count: u64,
     /// When a sweep last found an arena to free.
     freed_at: Option<Instant>,
-    is_called: bool,
     is_stopped: bool,
-    under_way: Option<AbortHandle>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -63,12 +63,9 @@ impl Sweeper {
     pub fn stop(&self) {
         let mut state = lock(&self.state);
         state.is_stopped = true;
-        if let Some(sweep) = &state.under_way {
-            sweep.abort();
-        }
         let thread = state.thread.take();
         drop(state);
-        self.called.notify_one();
+        self.call();
         if let Some(thread) = thread {
             let _ = thread.join();
         }
@@ -99,50 +96,78 @@ impl Sweeper {
         let mut state = lock(&self.state);
         state.held.remove(&id);
         state.abandoned_count += 1;
-        state.is_called = true;
-        self.called.notify_one();
+        drop(state);
+        self.call();
     }
 
     /// Has it look at once whether anything is due.
     pub(crate) fn call(&self) {
-        lock(&self.state).is_called = true;
-        self.called.notify_one();
+        self.alarm.ring();
     }
 
+    /// The sweep and each search go on by themselves, so one that waits for a lost home holds up no other.
     fn run(&self, sections: &Sections) {
         let patrols = &sections.space.0.patrols;
+        let waker = Waker::from(self.alarm.clone());
+        let context = &mut Context::from_waker(&waker);
+        let (mut searches, mut sweep) = (FuturesUnordered::new(), None);
         let (mut fences_swept, mut abandoned_swept) = (None, 0);
         // When it last swept, and how many loads had been abandoned by then.
         let mut last_sweep: Option<(Instant, u64)> = None;
-        let mut state = lock(&self.state);
-        while !state.is_stopped {
-            state.is_called = false;
-            let fenced_count = sections.lane.shared.fenced_count();
-            let abandoned_count = state.abandoned_count;
-            let is_sure = abandoned_count != abandoned_swept;
-            let sweeps = (Some(fenced_count) != fences_swept || is_sure)
-                && last_sweep
-                    .is_none_or(|(at, count)| at.elapsed() >= LOOK_EVERY || count != abandoned_count);
-            let due = patrols.due(fenced_count);
-            if sweeps || !due.is_empty() {
-                let sweep = async { sweeps && sweep_if_needed(sections, is_sure).await.is_ok() };
-                let (work, handle) = abortable(join(sweep, patrols.search(sections, due, fenced_count)));
-                state.under_way = Some(handle);
-                drop(state);
-                self.is_at_work.store(true, Relaxed);
-                if block_on(work) == Ok((true, ())) {
-                    (fences_swept, abandoned_swept) = (Some(fenced_count), abandoned_count);
-                }
-                if sweeps {
-                    last_sweep = Some((Instant::now(), abandoned_count));
-                }
-                self.is_at_work.store(false, Relaxed);
-                state = lock(&self.state);
+        loop {
+            let State { is_stopped, abandoned_count, .. } = *lock(&self.state);
+            if is_stopped {
+                return;
             }
-            let pause = if patrols.is_empty() { LOOK_EVERY } else { TICK };
-            let woken = self.called.wait_timeout_while(state, pause, |it| !it.is_called && !it.is_stopped);
-            state = woken.unwrap_or_else(PoisonError::into_inner).0;
+            let fenced_count = sections.lane.shared.fenced_count();
+            let is_sure = abandoned_count != abandoned_swept;
+            let is_rested =
+                last_sweep.is_none_or(|(at, count)| at.elapsed() >= LOOK_EVERY || count != abandoned_count);
+            if sweep.is_none() && (Some(fenced_count) != fences_swept || is_sure) && is_rested {
+                sweep = Some((Box::pin(sweep_if_needed(sections, is_sure)), fenced_count, abandoned_count));
+            }
+            searches.extend(patrols.begin_searches(sections));
+            self.is_at_work.store(sweep.is_some() || !searches.is_empty(), Relaxed);
+            while searches.poll_next_unpin(context) == Poll::Ready(Some(())) {
+                // It may have missed a fence.
+                waker.wake_by_ref();
+            }
+            if let Some((work, fenced_count, abandoned_count)) = &mut sweep
+                && let Poll::Ready(result) = work.poll_unpin(context)
+            {
+                if result.is_ok() {
+                    (fences_swept, abandoned_swept) = (Some(*fenced_count), *abandoned_count);
+                }
+                last_sweep = Some((Instant::now(), *abandoned_count));
+                sweep = None;
+                continue;
+            }
+            self.alarm.sleep(if patrols.is_empty() { LOOK_EVERY } else { TICK });
         }
+    }
+}
+
+#[derive(Default)]
+struct Alarm {
+    has_rung: Mutex<bool>,
+    ringing: Condvar,
+}
+
+impl Alarm {
+    fn sleep(&self, longest: Duration) {
+        let woken = self.ringing.wait_timeout_while(lock(&self.has_rung), longest, |has_rung| !*has_rung);
+        *woken.unwrap_or_else(PoisonError::into_inner).0 = false;
+    }
+
+    fn ring(&self) {
+        *lock(&self.has_rung) = true;
+        self.ringing.notify_one();
+    }
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.ring();
     }
 }
 
