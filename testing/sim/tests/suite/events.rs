@@ -16,7 +16,7 @@ use holdfast_wire::time::Reading;
 use holdfast_wire::voucher::Voucher;
 use holdfast_wire::{HomeId, Message, Time};
 
-pub fn request_in(envelope: &Envelope) -> Option<&HomeRequest> {
+fn request_in(envelope: &Envelope) -> Option<&HomeRequest> {
     let Message::ToHome(_, request, _) = &envelope.message else { return None };
     Some(request)
 }
@@ -169,6 +169,11 @@ pub fn is_decision(envelope: &Envelope, home: HomeId) -> bool {
 pub fn inquirers_proposal(envelope: &Envelope) -> Option<Time> {
     let HomeRequest::Inquire { proposal, .. } = request_in(envelope)? else { return None };
     Some(*proposal)
+}
+
+pub fn asker_in(envelope: &Envelope) -> Option<HomeId> {
+    let HomeRequest::Inquire { asker, .. } = request_in(envelope)? else { return None };
+    Some(*asker)
 }
 
 pub fn is_inquiry(envelope: &Envelope) -> bool {

@@ -7,18 +7,12 @@ use std::rc::Rc;
 use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
-use holdfast_wire::message::HomeRequest;
 use holdfast_wire::space::RUN_BYTES;
 use holdfast_wire::{HomeId, Peer};
 
 use crate::stage::*;
 
 const WITNESS: HomeId = 0;
-
-fn asker_in(envelope: &Envelope) -> Option<HomeId> {
-    let HomeRequest::Inquire { asker, .. } = request_in(envelope)? else { return None };
-    Some(*asker)
-}
 
 /// Every home has said yes to adding 1, and the program has died before any heard its decision. Returns another program.
 fn with_a_wide_try_in_doubt(homes: u32) -> (World, Peer) {
