@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: `backup --to` never ends if one node's worker is killed again and again.
-workaround: Stop that node, or give it more memory.
-tests: [`dying-worker-no-backup`](../../testing/cases/cases/dying-worker-no-backup.py)
+status: fixed
 ---
-# dying-worker-no-backup: a worker that starts again seems to move (open)
+# dying-worker-no-backup: a worker that kept dying kept its share
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports and outside assumptions on 0.4.0.
 
-**How it shows.** `backup --to` never ends if one node's worker is killed again and again.
+**How it showed.** One node's worker was killed whenever it had grown. The backup never ended, beside two idle nodes, and each death left a part.
 
-**Cause.** A new worker's progress begins at zero, and any change counts as a move.
+**Cause.** Each new worker began the job again, and any change of progress counted as a move.
 
-**Why it is open.** No fix has been tried yet. One to try: count only a job's highest progress, and bar a node that keeps starting again.
+**Fix.** Progress that falls is a death. The job's parts are deleted, and after five deaths over one job the node is barred. The cost is some seconds for those five.
+
+**Tests.** `a_node_whose_worker_keeps_dying_leaves_its_share_to_the_others`.

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: A restore from a folder on a full volume fails, though `TMPDIR` has room.
-workaround: Mount the folder read-only, or make room.
-tests: [`full-folder-no-restore`](../../testing/cases/cases/full-folder-no-restore.py)
+status: fixed
 ---
-# full-folder-no-restore: a restore spools beside the backup (open)
+# full-folder-no-restore: a point on a full volume could not be restored into another shape
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports and outside assumptions on 0.4.0.
 
-**How it shows.** A restore from a folder on a full volume fails, though `TMPDIR` has room.
+**How it showed.** The restore failed with "No space left on device", and no path, although `TMPDIR` had room.
 
-**Cause.** The command puts its temporary file beside the backup if it can make an empty file there.
+**Cause.** Its temporary files went beside the backup if an empty file could be made there.
 
-**Why it is open.** No fix has been tried yet. One to try: obey `TMPDIR`.
+**Fix.** They go to `TMPDIR` if that is set, and otherwise beside the backup. If that fails, the other place is tried, and an error names both. The cost is the wasted first attempt.
+
+**Tests.** The case `full-folder-no-restore`.

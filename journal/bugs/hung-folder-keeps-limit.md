@@ -1,16 +1,14 @@
 ---
-status: open
-kind: slow
-summary: If the folder of `backup --to` hangs while the backup slows the writers, they stay slowed.
-workaround: End the command.
-tests: [`hung-folder-keeps-limit`](../../testing/cases/cases/hung-folder-keeps-limit.py)
+status: fixed
 ---
-# hung-folder-keeps-limit: a hung folder keeps the writers slowed (open)
+# hung-folder-keeps-limit: a hung folder kept programs slowed down
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tested the operator's tools of 0.4.0 from outside.
 
-**How it shows.** If the folder of `backup --to` hangs while the backup slows the writers, they stay slowed.
+**How it showed.** The folder hung while the limit on writes was on. 45 s later a program still made 20 sections a second, in place of 1,000.
 
-**Cause.** The limit is renewed with every order, whatever the jobs report.
+**Cause.** The command renewed the limit with every order, whatever the jobs reported.
 
-**Why it is open.** No fix has been tried yet. One to try: lift it while no job has moved for 10 s.
+**Fix.** It lifts the limit while no job has moved for 10 s, as for a single file, and sets it again when one does. That may cost a further pass.
+
+**Tests.** `a_standstill_of_all_nodes_bars_none_and_lifts_the_limit_on_writes_until_one_moves`.

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: `backup --to` fails once the first node of a shared file has been removed.
-workaround: Grant the other nodes a new file.
-tests: [`removed-node-bars-workers`](../../testing/cases/cases/removed-node-bars-workers.py)
+status: fixed
 ---
-# removed-node-bars-workers: a worker dials as its file's first node (open)
+# removed-node-bars-workers: no backup into a folder once the first node of a shared file was removed
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tested the operator's tools of 0.4.0 from outside.
 
-**How it shows.** `backup --to` fails once the first node of a shared file has been removed.
+**How it showed.** One file was granted for several nodes, as `holdfast run` does, and the first was removed. Every worker was refused, so `backup --to` failed, and a run could not save.
 
-**Cause.** A worker is given only the cluster file, and takes its first role.
+**Cause.** A client with such a file always proved its first role.
 
-**Why it is open.** No fix has been tried yet. One to try: pass the node's number to its worker.
+**Fix.** A client that is refused as a removed node goes on to the file's next role. That covers workers, metrics, `status` and `backup --out` at once, where passing the node's number would have covered two. It grants nothing: the file had those roles. The cost is one more handshake for each removed role.
+
+**Tests.** The case `removed-node-bars-workers`.

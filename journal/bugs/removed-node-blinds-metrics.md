@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: A node's metrics call it silent once the first node of its shared file has been removed.
-workaround: Grant the other nodes a new file.
-tests: [`removed-node-blinds-metrics`](../../testing/cases/cases/removed-node-blinds-metrics.py)
+status: fixed
 ---
-# removed-node-blinds-metrics: metrics dial as the file's first node (open)
+# removed-node-blinds-metrics: a healthy node's metrics said that it did not answer
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tested keys and lineages of 0.4.0 from outside.
 
-**How it shows.** A node's metrics call it silent once the first node of its shared file has been removed.
+**How it showed.** Two nodes shared a file, and the first was removed. The other's metrics had `holdfast_answering 0`, and lacked its disk, memory and replicas.
 
-**Cause.** The same as in [removed-node-bars-workers](removed-node-bars-workers.md).
+**Cause.** That of [removed-node-bars-workers](removed-node-bars-workers.md): the node asked itself in the file's first role.
 
-**Why it is open.** No fix has been tried yet. One to try: dial as that node.
+**Fix.** The same, at the same cost.
+
+**Tests.** The case `removed-node-blinds-metrics`.

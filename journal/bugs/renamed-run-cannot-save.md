@@ -1,16 +1,15 @@
 ---
-status: open
-kind: crashes
-summary: `holdfast run` cannot save 64 MiB or more if the folder with its command was renamed meanwhile.
-workaround: Rename it back, and run again.
-tests: [`renamed-run-cannot-save`](../../testing/cases/cases/renamed-run-cannot-save.py)
+status: fixed
 ---
-# renamed-run-cannot-save: a worker is started by an old path (open)
+# renamed-run-cannot-save: a run could not save after its program's folder was renamed
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports and outside assumptions on 0.4.0.
 
-**How it shows.** `holdfast run` cannot save 64 MiB or more if the folder with its command was renamed meanwhile.
+**How it showed.** A folder that held both `--dir` and the `holdfast` program was renamed during a run. A space of 80 MiB could not be saved: "no node's worker answers".
 
-**Cause.** A node starts its worker by the path that its program had at the start.
+**Cause.** Each node started its worker by the path that its program had at the start. And `run` tried only a folder, however often that failed.
 
-**Why it is open.** No fix has been tried yet. One to try: start the worker from the running file, and let `run` fall back to a single file.
+**Fix.** A node starts its worker as `/proc/self/exe`, which is also the node's own release if the file has been replaced.
+After a failed attempt, `run` waits for the workers to leave, and tries the other kind of backup. It keeps the disks and the last backup until one is whole, as before. The cost is up to 15 s after each failure.
+
+**Tests.** The cases `renamed-run-cannot-save` and `run-falls-back-to-file`.

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: A `holdfast run` that starts from a small backup forgets that the space had grown.
-workaround: Give `--space`.
-tests: [`run-forgets-growth`](../../testing/cases/cases/run-forgets-growth.py)
+status: fixed
 ---
-# run-forgets-growth: a single file has no size of the space (open)
+# run-forgets-growth: a run from a backup lost the space's growth
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tested the operator's tools of 0.4.0 from outside.
 
-**How it shows.** A `holdfast run` that starts from a small backup forgets that the space had grown.
+**How it showed.** A space was grown from 8 to 64 GiB, and held under 64 MiB. A run in a copy of the folder had 8 GiB again, and a block of 20 GiB got `HF_NO_SPACE`.
 
-**Cause.** For a single file, the size is taken from the end of its data.
+**Cause.** A single file says where its data ends, and not how large its space was.
 
-**Why it is open.** No fix has been tried yet. One to try: note the size in `run.json`.
+**Fix.** `run.json` records the size at each save. Earlier releases ignore that field. A folder that 0.4.0 saved last has none, and gets it from its next run on the same disks, or by `--space`.
+
+**Tests.** The case `run-forgets-growth`.

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: `backup --to` fails if the path has a link that only the command's machine has.
-workaround: Give a path without links.
-tests: [`share-behind-a-link`](../../testing/cases/cases/share-behind-a-link.py)
+status: fixed
 ---
-# share-behind-a-link: the folder's path is resolved (open)
+# share-behind-a-link: no backup where the folder's path is a link on the command's machine
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports and outside assumptions on 0.4.0.
 
-**How it shows.** `backup --to` fails if the path has a link that only the command's machine has.
+**How it showed.** All machines saw the folder at one path, but on the file server that was a link. `backup --to` failed there.
 
-**Cause.** `take` sends the nodes the resolved path.
+**Cause.** The nodes were sent only the link's target.
 
-**Why it is open.** No fix has been tried yet. One to try: send the path as it was given.
+**Fix.** A node that cannot use the target is given the path as the user named it, in backups and restores. The target stays the first choice, since a link may exist on the command's machine alone. A wrong folder does no harm: workers make no folders, and parts have random names. The cost is one failed attempt for each node.
+
+**Tests.** The case `share-behind-a-link`.

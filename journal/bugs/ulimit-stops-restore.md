@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: A restore from a folder fails if the nodes run under `ulimit -v` of about 1.5 GB.
-workaround: Set `MALLOC_ARENA_MAX=1` for the nodes, or restore from a file.
-tests: [`ulimit-stops-restore`](../../testing/cases/cases/ulimit-stops-restore.py)
+status: fixed
 ---
-# ulimit-stops-restore: a worker reserves 64 MiB of addresses for each thread (open)
+# ulimit-stops-restore: workers crashed under a limit on addresses
 
-**Found by.** A model, in its check of backups and the operator's tools at release 0.4.0.
+**Found by** a model that tried public reports and outside assumptions on 0.4.0.
 
-**How it shows.** A restore from a folder fails if the nodes run under `ulimit -v` of about 1.5 GB.
+**How it showed.** Nodes under `ulimit -v` of 1.5 GB could not restore a folder of 64 MiB. Their workers aborted, or started no thread.
 
-**Cause.** glibc reserves an arena for each of the worker's threads.
+**Cause.** glibc reserves 64 MiB of addresses for each of a worker's thirty threads.
 
-**Why it is open.** No fix has been tried yet. One to try: limit its arenas to one.
+**Fix.** The worker keeps glibc to one arena. Its own allocations use mimalloc, so that costs nothing.
+
+**Tests.** The case `ulimit-stops-restore`.

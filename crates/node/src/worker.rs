@@ -5,6 +5,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
@@ -22,6 +23,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 type Letter = (Peer, Bytes);
 
 pub struct Worker {
+    /// The name that it goes by.
     program: PathBuf,
     args: Vec<OsString>,
     waker: Waker,
@@ -79,7 +81,9 @@ fn relay(
     answered: &Sender<Letter>,
     waker: &Waker,
 ) -> io::Result<()> {
-    let mut child = Command::new(program).args(args).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    // The file may have been renamed, or replaced by another release.
+    let mut command = Command::new("/proc/self/exe");
+    let mut child = command.arg0(program).args(args).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
     let mut input = child.stdin.take().expect("it is piped");
     let mut output = BufReader::new(child.stdout.take().expect("it is piped"));
     'orders: while let Some(report) = ask(&mut input, &mut output, &letter.1) {

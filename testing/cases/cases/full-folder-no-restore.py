@@ -3,8 +3,6 @@ Its last point is whole, and TMPDIR has plenty of room. A restore into a cluster
 The control leaves room on the volume."""
 from lab import *
 
-KNOWN = ("full-folder-no-restore", "cannot be restored from a full volume")
-
 
 def main(turn):
     shell("mkdir volume && mount -t tmpfs -o size=64m tmpfs volume")

@@ -3,7 +3,6 @@
 The trigger: one file was granted for several nodes, and the first of those is removed. The control removes the last."""
 from lab import *
 
-KNOWN = ("removed-node-bars-workers", "no backup of a healthy cluster")
 WORDS = [nth * STRIPE for nth in range(4)]
 
 
@@ -19,3 +18,6 @@ def main(turn):
     need(cluster.is_healthy(), "the cluster is not healthy")
     done = cluster.command("backup --to backups", 200)
     promise(done.returncode == 0, f"no backup of a healthy cluster: ... {last_line(done.stdout)[-200:]}")
+    for line in "status", "backup --out file":
+        done = attempt(f"'{HOLDFAST}' {line} --cluster nodes.toml")
+        promise(done.returncode == 0, f"the nodes' file is no good for `{line}`: {last_line(done.stdout)[-200:]}")

@@ -5,7 +5,6 @@ import urllib.request
 
 from lab import *
 
-KNOWN = ("removed-node-blinds-metrics", "its metrics say")
 TOKEN = "0123456789abcdef"
 
 

@@ -3,7 +3,6 @@ that runs it, as an unpacked tarball or a checkout does. It is renamed while the
 exit with 0. The control renames alike, with 8 MiB, which are saved into a single file."""
 from lab import *
 
-KNOWN = ("renamed-run-cannot-save", "the run has not saved")
 SHARE, MIBS = 0.3, 80 if FAULT else 8
 
 

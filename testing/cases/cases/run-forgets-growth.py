@@ -4,7 +4,6 @@ The trigger: the space was grown during the last run, it holds under 64 MiB, and
 other machines does. In the control this run goes on in the folder itself."""
 from lab import *
 
-KNOWN = ("run-forgets-growth", "in the next run")
 SIZE = """import ctypes, os, sys
 lib, space = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p()
 assert lib.hf_attach(os.environb[b'HOLDFAST_CLUSTER'], ctypes.byref(space)) == 0

@@ -3,8 +3,6 @@ The command runs on the file server, where that path is a link to the exported f
 must write a point. In the control the server has a mount there too."""
 from lab import *
 
-KNOWN = ("share-behind-a-link", "and yet")
-
 
 def main(turn):
     shell("mkdir -p /run/site /run/export/shared")

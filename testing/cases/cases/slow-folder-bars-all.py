@@ -3,7 +3,6 @@
 The trigger: three nodes share a file server that takes 8 Mbit/s, and have 144 MiB to write. That needs 150 s. The control's is quick."""
 from lab import *
 
-KNOWN = ("slow-folder-bars-all", "stood still")
 LIMIT_S, MIBS = 500, 144
 
 

@@ -3,7 +3,6 @@ they take for their memory limit. A folder with 64 MiB must be restored into the
 The control restores the same from a single file."""
 from lab import *
 
-KNOWN = ("ulimit-stops-restore", "the restore exited with")
 TRIES, SHARE, MIBS, LIMIT = 3, 0.3, 64, 1500 * 10**6
 
 

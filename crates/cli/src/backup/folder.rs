@@ -26,6 +26,14 @@ pub struct WorkerArgs {
 }
 
 pub fn work(args: WorkerArgs) -> anyhow::Result<()> {
+    // It was started as /proc/self/exe.
+    _ = rustix::thread::set_name(c"holdfast");
+    // glibc reserves 64 MiB of addresses for each thread that allocates, which `ulimit -v` counts. Little here is allocated by it.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` has no conditions.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1)
+    };
     let (arrived, orders) = sync_channel(0);
     std::thread::spawn(move || {
         io::stdin()
@@ -119,10 +127,6 @@ pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
     let mut operator = Operator::new(&file)?;
     let space_bytes = await_readiness(&mut operator, checksum)?.size.bytes(&file.layout);
     let mut workers = Workers::reach(&file)?;
-    // The system's temporary folder may be small, or in memory.
-    if tempfile::tempfile_in(&args.from).is_ok() {
-        _ = tempfile::env::override_temp_dir(&args.from);
-    }
     let restore =
         point.fit(&file.layout, space_bytes, &mut workers, &meter("checked")).with_context(cannot_restore)?;
     let turn = take_turn(&mut operator, &args.cluster.path, checksum, file.layout.timing.fence() * 3)?;

@@ -19,7 +19,7 @@ use holdfast_wire::role::Role;
 use rustix::process::Signal;
 
 use super::disks::Marks;
-use super::record::Location;
+use super::record::{Location, Saved};
 use super::site::{self, Site, Task, nodes_kind};
 use super::{closing, keys};
 use crate::floors::Floors;
@@ -34,6 +34,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// For this long the nodes must agree that they lack disks, since at first they may only not have met.
 const VERDICT_TIME: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+/// They wait 10 s for their command.
+const WORKERS_TIMEOUT: Duration = Duration::from_secs(15);
 /// Ample for an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Well within the time for which `rotate --finish` waits.
@@ -338,15 +340,26 @@ impl<'a> Cluster<'a> {
         self.most_used_bytes
     }
 
-    /// Closes the cluster to writers, and takes a backup. Returns what the disks must hold if the next run is to use them.
-    pub fn back_up(&mut self, path: &Path) -> anyhow::Result<Option<Floors>> {
+    /// Closes the cluster to writers, and takes a backup. A small space's is a single file in any case.
+    pub fn back_up(&mut self, path: &Path, may_be_folder: bool) -> anyhow::Result<Saved> {
         self.await_root()?;
         closing::close(&self.file)?;
-        let kind = if self.used_bytes() >= LEAST_BYTES_FOR_A_FOLDER { "--to" } else { "--out" };
+        let kind =
+            if may_be_folder && self.used_bytes() >= LEAST_BYTES_FOR_A_FOLDER { "--to" } else { "--out" };
         self.command(&["backup".as_ref(), kind.as_ref(), path.as_ref()], &AtomicBool::new(false))?;
         let survey = self.surveyor.survey();
-        let floors = Floors::of(&survey, &Status::new(&self.file.layout, &survey));
-        Ok(floors.filter(|_| self.revoked_keys <= MOST_REVOKED_KEYS))
+        let status = Status::new(&self.file.layout, &survey);
+        let floors = Floors::of(&survey, &status).filter(|_| self.revoked_keys <= MOST_REVOKED_KEYS);
+        Ok(Saved { floors, space_bytes: status.space_bytes })
+    }
+
+    /// The workers of a backup that has failed may still be writing. A reader is waited for in vain.
+    pub fn await_workers(&mut self) {
+        let began = Instant::now();
+        while !self.surveyor.survey().view.computes.is_empty() && began.elapsed() < WORKERS_TIMEOUT {
+            self.tend();
+            thread::sleep(TICK);
+        }
     }
 
     /// Starts the nodes that have ended, with no further wait.

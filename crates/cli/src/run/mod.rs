@@ -207,16 +207,24 @@ fn time_to_stop(args: &Args, site: &Site, cluster: &mut Cluster) -> Option<Syste
 }
 
 fn save(site: &Site, mut cluster: Cluster, record: &mut Record) -> anyhow::Result<()> {
-    let floors = retry(site, "the backup", || {
+    // A folder asks more of the site than a file does, and a file takes longer. So after a failure the other kind is tried.
+    let mut may_be_folder = true;
+    let saved = retry(site, "the backup", || {
         cluster.tend();
         let name = cluster.dir.clone();
         record.follow(&name);
-        let floors = cluster.back_up(&record.prepare_draft()?)?;
+        let saved = cluster.back_up(&record.prepare_draft()?, may_be_folder);
+        let is_renamed = cluster.dir_handle.path().as_ref() != Some(&name);
+        if saved.is_err() && !is_renamed {
+            may_be_folder = !may_be_folder;
+            cluster.await_workers();
+        }
+        let saved = saved?;
         // The backup goes by the name, and a copy that has taken that has a part of the draft.
-        ensure!(cluster.dir_handle.path().as_ref() == Some(&name), "{} was renamed", name.display());
-        Ok(floors)
+        ensure!(!is_renamed, "{} was renamed", name.display());
+        Ok(saved)
     })?;
-    let path = record.take_backup(&cluster.dir_handle, floors)?;
+    let path = record.take_backup(&cluster.dir_handle, saved)?;
     tracing::info!("saved the space in {}", path.display());
     Ok(())
 }

@@ -81,6 +81,16 @@ pub struct Record {
     /// What the disks held at the save. Without these, a saved run goes on from its backup.
     #[serde(default)]
     pub floors: Option<Floors>,
+    /// The space's size at that cluster's last save. It may have grown beyond what its file says.
+    #[serde(default)]
+    pub space_bytes: u64,
+}
+
+/// The cluster as its backup has left it.
+pub struct Saved {
+    /// What the disks must hold if the next run is to use them.
+    pub floors: Option<Floors>,
+    pub space_bytes: u64,
 }
 
 impl Record {
@@ -142,6 +152,7 @@ impl Record {
             backup: last.filter(|_| continues).and_then(|it| it.backup),
             is_saved: false,
             floors: None,
+            space_bytes: last.filter(|it| it.cluster.name == cluster.name).map_or(0, |it| it.space_bytes),
             mark: marks.own.clone(),
             marks: marks.known[marks.known.len().saturating_sub(MARKS_KEPT)..].to_vec(),
         };
@@ -174,7 +185,7 @@ impl Record {
     }
 
     /// Takes the draft in place of the last backup, and returns its new path. A rename of the `folder` meanwhile does no harm.
-    pub fn take_backup(&mut self, folder: &OpenFolder, floors: Option<Floors>) -> anyhow::Result<PathBuf> {
+    pub fn take_backup(&mut self, folder: &OpenFolder, saved: Saved) -> anyhow::Result<PathBuf> {
         let name = std::mem::replace(&mut self.dir, folder.own_path());
         let is_ours = Record::load(&self.dir)?.as_ref() == Some(self);
         ensure!(is_ours, "another run has taken {} over", name.display());
@@ -188,7 +199,7 @@ impl Record {
         let former = self.backup();
         self.backup = Some(self.run);
         self.is_saved = true;
-        self.floors = floors;
+        Saved { floors: self.floors, space_bytes: self.space_bytes } = saved;
         self.write()?;
         if let Some(former) = former.filter(|it| *it != path) {
             let _ = if former.is_dir() { fs::remove_dir_all(former) } else { fs::remove_file(former) };

@@ -61,8 +61,9 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
     let mut file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
     let marks = last.draw_mark();
     let relation = last.cluster.relation(dir)?;
+    let grown = Layout { space_bytes: file.layout.space_bytes.max(last.space_bytes), ..file.layout.clone() };
     let cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
-        (Some(chosen), _) => found(args, site, &marks, Some(&file.layout), Some(chosen), stop)?,
+        (Some(chosen), _) => found(args, site, &marks, Some(&grown), Some(chosen), stop)?,
         (None, Some(backup)) if backup.exists() || !args.accept_loss => {
             // Disks that cannot be checked will do only if nothing else is left.
             let may_resume = relation == Relation::Same
@@ -74,9 +75,7 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
             };
             match resumed {
                 Some(cluster) => cluster,
-                None if backup.exists() => {
-                    found(args, site, &marks, Some(&file.layout), Some(&backup), stop)?
-                }
+                None if backup.exists() => found(args, site, &marks, Some(&grown), Some(&backup), stop)?,
                 None => bail!(
                     "cannot read the backup {}. Put it back, or add --accept-loss to go on from whatever the last run's disks hold",
                     backup.display()
@@ -232,7 +231,7 @@ fn found<'a>(
     if let Some(backup) = backup {
         fs::metadata(backup).with_context(|| format!("cannot read the backup {}", backup.display()))?;
     }
-    // The last cluster may have grown beyond what its file says.
+    // The backup may be another folder's, or from a release that did not record a growth.
     let saved_bytes =
         backup.filter(|_| last.is_some() && args.shape.space.is_none()).and_then(space_bytes_of);
     let last =

@@ -169,6 +169,26 @@ fn a_stripe_of_64_parts_is_copied_whole() {
 }
 
 #[test]
+fn what_a_killed_backup_has_left_is_gone_before_the_next_writes() {
+    let cluster = Cluster::start(1, 2);
+    let shelf = cluster.folder().join("saved/parts-1-0000000000000007");
+    fs::create_dir_all(&shelf).unwrap();
+    ["draft", "stripe-0-0000000000000007"].iter().for_each(|name| fs::write(shelf.join(name), "").unwrap());
+    back_up_after(cluster.folder(), || assert!(!shelf.exists()));
+}
+
+#[test]
+fn odd_files_that_look_like_points_hold_nothing_up() {
+    let cluster = Cluster::start(1, 1);
+    let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));
+    succeeds(folder, BACK_UP);
+    fs::write(saved.join("point-007"), "").unwrap();
+    assert_contains(&succeeds(folder, "restore --from saved --check"), "Point 1 ");
+    rustix::fs::mkfifoat(rustix::fs::CWD, saved.join("point-9"), rustix::fs::Mode::RUSR).unwrap();
+    fails(folder, "restore --from saved --check", "point-9 is not a plain file");
+}
+
+#[test]
 fn kills_during_a_backup_and_a_restore_lose_nothing() {
     const MIBS: usize = 128;
     let mut source = Cluster::start(3, 3);

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashMap;
@@ -22,7 +23,11 @@ pub struct Spool {
 
 impl Spool {
     pub fn new() -> io::Result<Spool> {
-        Ok(Spool { file: tempfile::tempfile()?, pieces: FxHashMap::default(), failure: None })
+        Spool::new_in(&tempfile::env::temp_dir())
+    }
+
+    pub fn new_in(folder: &Path) -> io::Result<Spool> {
+        Ok(Spool { file: tempfile::tempfile_in(folder)?, pieces: FxHashMap::default(), failure: None })
     }
 
     /// Fails if a read or a write has failed since the last call.

@@ -20,7 +20,7 @@ const BETWEEN_READINGS: Duration = Duration::from_millis(100);
 pub enum Use {
     /// In this role, or in none.
     As(Role),
-    /// In the first role that the file has.
+    /// In the first role that the file has, unless that is a [removed node's](KeySource::next_role).
     AsGranted,
 }
 
@@ -47,6 +47,13 @@ impl KeySource {
     pub fn new(file: &ClusterFile, used: Use, waker: Waker) -> KeySource {
         let path = file.path.clone().filter(|_| !file.salvage);
         KeySource { path, cluster: file.id, used, waker, reading: None, began_at: None }
+    }
+
+    /// A file may be for several nodes, and is good for a client while any of them remains.
+    pub fn next_role(&self, refused: &Credentials) -> Option<Credentials> {
+        let roles = refused.grant.signed.first()?.keys().map(|(key, _)| key.role);
+        let next = roles.skip_while(|&role| role != refused.key.role).nth(1)?;
+        matches!(self.used, Use::AsGranted).then(|| Credentials::new((*refused.grant).clone(), next).ok())?
     }
 
     /// Starts to read the file, unless that has just been done. The end wakes the endpoint.

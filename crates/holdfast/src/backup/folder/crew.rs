@@ -1,6 +1,6 @@
 //! Dealing jobs out to the nodes' workers, and seeing them done whichever nodes fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,9 @@ use holdfast_wire::NodeId;
 use holdfast_wire::incumbents::Incumbents;
 use holdfast_wire::message::decode;
 
-use super::jobs::{Job, Order, Outcome, Report, State, to_bytes};
+use super::jobs::{Job, Order, Outcome, Report, State, Task, to_bytes};
+use super::leftovers;
+use super::part::Part;
 use crate::backup::{BackupError, Progress, TIMEOUT};
 
 const JOBS_PER_NODE: usize = 4;
@@ -16,8 +18,16 @@ const ASK_INTERVAL: Duration = Duration::from_millis(15);
 const ASK_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
 /// A node that is silent for so long loses its jobs. It gets others once it answers.
 const SILENCE: Duration = Duration::from_secs(5);
-/// One whose job stands still for so long, as when its mount hangs, gets no more. A worker that cannot reach the cluster says so sooner.
+/// One whose job stands still for so long while another node is free or at work gets no more: its mount may hang. A worker that cannot
+/// reach the cluster says so sooner.
 const STANDSTILL: Duration = Duration::from_secs(90);
+const AT_WORK: Duration = Duration::from_secs(30);
+/// If no job at all moves, it is the folder that hangs.
+const STANDSTILL_OF_ALL: Duration = Duration::from_secs(300);
+/// A limit on writes gains nothing while no job moves.
+const LIMIT_PATIENCE: Duration = Duration::from_secs(10);
+/// A node gets no more jobs once its workers have died so often over one.
+const MOST_DEATHS: u32 = 5;
 /// A longer step is taken for a pause of this process.
 const LONGEST_STEP: Duration = Duration::from_millis(500);
 const MUSTER_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,12 +65,18 @@ pub struct Roster {
 pub struct Crew<'a> {
     nodes: &'a mut dyn Nodes,
     session: u64,
+    /// With no link in it.
     folder: PathBuf,
+    /// As the user named it, if that differs. It is the second choice: a link may exist only on this machine, or its target may.
+    alias: Option<PathBuf>,
+    by_alias: BTreeSet<NodeId>,
     pub grant: Option<Vec<u8>>,
     /// For each home.
     pub write_bytes_per_s: Option<u64>,
     /// It does not count this process's pauses.
     now: Duration,
+    /// When any job last moved.
+    moved_at: Duration,
     /// Until when each node counts as present.
     present_until: BTreeMap<NodeId, Duration>,
     /// Why these get no more jobs.
@@ -73,6 +89,7 @@ struct Assignment {
     node: NodeId,
     number: u64,
     moved_at: Duration,
+    is_by_alias: bool,
 }
 
 struct Entry {
@@ -80,17 +97,32 @@ struct Entry {
     assignment: Option<Assignment>,
     progress: Option<(u64, u64)>,
     outcome: Option<Outcome>,
+    deaths: BTreeMap<NodeId, u32>,
+}
+
+impl Entry {
+    /// Takes the job from its node. What that has written would keep the room from the next.
+    fn withdraw(&mut self, folder: &Path) {
+        (self.assignment, self.progress) = (None, None);
+        if let Task::Copy(pass) = self.job.task {
+            let prefix = Part::prefix_of(self.job.stripe);
+            _ = leftovers::delete_strays(folder, pass.shelf, &prefix, self.job.parts.iter());
+        }
+    }
 }
 
 impl<'a> Crew<'a> {
-    pub fn new(nodes: &'a mut dyn Nodes, folder: &Path) -> Crew<'a> {
+    pub fn new(nodes: &'a mut dyn Nodes, folder: &Path, as_given: &Path) -> Crew<'a> {
         Crew {
             nodes,
             session: crate::chance::unshared(),
             folder: folder.into(),
+            alias: std::path::absolute(as_given).ok().filter(|it| it != folder),
+            by_alias: BTreeSet::new(),
             grant: None,
             write_bytes_per_s: None,
             now: Duration::ZERO,
+            moved_at: Duration::ZERO,
             present_until: BTreeMap::new(),
             unable: BTreeMap::new(),
             leaders: Vec::new(),
@@ -133,8 +165,14 @@ impl<'a> Crew<'a> {
         jobs: impl Iterator<Item = Job>,
         progress: Progress<'_>,
     ) -> Result<Vec<Outcome>, BackupError> {
-        let mut entries =
-            Vec::from_iter(jobs.map(|job| Entry { job, assignment: None, progress: None, outcome: None }));
+        let mut entries = Vec::from_iter(jobs.map(|job| Entry {
+            job,
+            assignment: None,
+            progress: None,
+            outcome: None,
+            deaths: BTreeMap::new(),
+        }));
+        self.moved_at = self.now;
         let mut staffed_at = self.now;
         while entries.iter().any(|it| it.outcome.is_none()) {
             self.withdraw(&mut entries);
@@ -143,6 +181,12 @@ impl<'a> Crew<'a> {
                 staffed_at = self.now;
             } else if self.unable.len() == self.present_until.len() || self.now > staffed_at + TIMEOUT {
                 return Err(self.give_up());
+            }
+            if self.now > self.moved_at + STANDSTILL_OF_ALL {
+                return Err(BackupError::Folder(format!(
+                    "no node has read or written anything in {} for {STANDSTILL_OF_ALL:?}. Its file server may hang",
+                    self.folder.display()
+                )));
             }
             let jobs_of = |node| {
                 let assigned = entries.iter().filter_map(|it| Some((it.assignment.as_ref()?, &it.job)));
@@ -153,6 +197,7 @@ impl<'a> Crew<'a> {
                         .collect(),
                 )
             };
+            let barred = self.unable.len();
             for (node, report) in self.ask(jobs_of) {
                 for (number, state) in report.jobs.into_iter().flatten() {
                     let is_meant =
@@ -161,6 +206,10 @@ impl<'a> Crew<'a> {
                         self.take_state(node, entry, state)?;
                     }
                 }
+            }
+            // If a home is lost, no other node would do better.
+            if self.unable.len() > barred {
+                self.muster_groups(self.leaders.len() as u32)?;
             }
             // The jobs that have not begun are taken to be like the others.
             let known =
@@ -187,11 +236,22 @@ impl<'a> Crew<'a> {
     }
 
     fn withdraw(&mut self, entries: &mut [Entry]) {
-        for entry in entries {
-            if let Some(stuck) = entry.assignment.as_ref().filter(|it| self.now > it.moved_at + STANDSTILL) {
+        let assignments = || entries.iter().filter_map(|it| it.assignment.as_ref());
+        for stuck in assignments().filter(|it| self.now > it.moved_at + STANDSTILL).collect::<Vec<_>>() {
+            let does_better = |&node: &NodeId| {
+                let moved_at = assignments().filter(|it| it.node == node).map(|it| it.moved_at).max();
+                node != stuck.node
+                    && self.is_available(node)
+                    && moved_at.is_none_or(|at| self.now < at + AT_WORK)
+            };
+            if self.present_until.keys().any(does_better) {
                 self.bar(stuck.node, format!("its work has stood still for {STANDSTILL:?}"));
             }
-            entry.assignment.take_if(|it| !self.is_available(it.node));
+        }
+        for entry in entries {
+            if entry.assignment.as_ref().is_some_and(|it| !self.is_available(it.node)) {
+                entry.withdraw(&self.folder);
+            }
         }
     }
 
@@ -209,21 +269,31 @@ impl<'a> Crew<'a> {
             let Some(node) = leader.filter(has_room).or(idlest.filter(has_room)) else { return };
             loads.entry(node).and_modify(|load| *load += 1);
             self.last_number += 1;
-            entry.assignment = Some(Assignment { node, number: self.last_number, moved_at: self.now });
+            let is_by_alias = self.by_alias.contains(&node);
+            entry.assignment =
+                Some(Assignment { node, number: self.last_number, moved_at: self.now, is_by_alias });
         }
     }
 
     fn ask(&mut self, jobs_of: impl Fn(NodeId) -> Option<Vec<(u64, Job)>>) -> Vec<(NodeId, Report)> {
         let order = |node| Order {
             session: self.session,
-            folder: self.folder.clone().into(),
+            folder: self
+                .alias
+                .as_ref()
+                .filter(|_| self.by_alias.contains(&node))
+                .unwrap_or(&self.folder)
+                .into(),
             grant: self.grant.clone(),
             jobs: jobs_of(node),
         };
         let orders = Vec::from_iter(self.present_until.keys().map(|&node| (node, to_bytes(&order(node)))));
         let (began, wait) = (Instant::now(), ASK_INTERVAL + ASK_INTERVAL_PER_NODE * orders.len() as u32);
-        let reports = self.nodes.exchange(orders, self.write_bytes_per_s, wait);
-        self.now += began.elapsed().min(LONGEST_STEP);
+        let limit = self
+            .write_bytes_per_s
+            .map(|it| if self.now < self.moved_at + LIMIT_PATIENCE { it } else { u64::MAX });
+        let reports = self.nodes.exchange(orders, limit, wait);
+        self.now += began.elapsed().max(wait).min(LONGEST_STEP);
         let reports =
             reports.iter().filter_map(|(node, bytes)| Some((*node, decode::<Report>(bytes).ok()?.0)));
         let reports = Vec::from_iter(reports.filter(|(_, report)| report.session == self.session));
@@ -232,18 +302,31 @@ impl<'a> Crew<'a> {
     }
 
     fn take_state(&mut self, node: NodeId, entry: &mut Entry, state: State) -> Result<(), BackupError> {
+        let Some(assignment) = &mut entry.assignment else { return Ok(()) };
         match state {
+            // A new worker has begun the job again.
+            State::Running { done, all } if Some((done, all)) < entry.progress => {
+                entry.withdraw(&self.folder);
+                let deaths = entry.deaths.entry(node).or_default();
+                *deaths += 1;
+                if *deaths >= MOST_DEATHS {
+                    self.bar(node, "its worker keeps dying. See its log, and its machine's memory".into());
+                }
+            }
             State::Running { done, all } => {
-                if entry.progress.replace((done, all)) != Some((done, all))
-                    && let Some(assignment) = &mut entry.assignment
-                {
-                    assignment.moved_at = self.now;
+                if entry.progress.replace((done, all)).unwrap_or_default() != (done, all) {
+                    (assignment.moved_at, self.moved_at) = (self.now, self.now);
                 }
             }
             State::Done(outcome) => {
                 entry.progress = entry.progress.map(|(_, all)| (all, all));
                 entry.assignment = None;
                 entry.outcome = Some(outcome);
+                self.moved_at = self.now;
+            }
+            State::Unable(_) if self.alias.is_some() && !assignment.is_by_alias => {
+                self.by_alias.insert(node);
+                entry.withdraw(&self.folder);
             }
             State::Unable(why) => self.bar(node, why),
             State::Failed(why) => return Err(BackupError::Folder(why)),
@@ -260,10 +343,7 @@ impl<'a> Crew<'a> {
 
     fn give_up(&self) -> BackupError {
         BackupError::Folder(match self.unable.first_key_value() {
-            Some((node, why)) => format!(
-                "no node can do the work. They must all see {} at that path, with the rights to use it. Node {node} says: {why}",
-                self.folder.display()
-            ),
+            Some((node, why)) => format!("no node can do the work. Node {node} says: {why}"),
             None => "no node's worker answers. See `holdfast status`, and the nodes' logs".into(),
         })
     }
@@ -284,3 +364,6 @@ impl Drop for Crew<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -16,6 +16,7 @@
 mod access;
 mod crew;
 mod jobs;
+mod leftovers;
 mod part;
 mod point;
 mod restore;

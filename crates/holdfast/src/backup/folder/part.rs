@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::backup::BackupError;
 
+pub const PREFIX: &str = "stripe-";
 const RECORD_BYTES: usize = 256 << 10;
 const MAX_BODY_BYTES: usize = RECORD_BYTES + MAX_ENTRY_BYTES;
 /// A page's number, its mask and all its lines.
@@ -82,7 +83,12 @@ impl Part {
     }
 
     pub fn path(&self, folder: &Path) -> PathBuf {
-        self.shelf.path(folder).join(format!("stripe-{}-{:016x}", self.stripe, self.id))
+        self.shelf.path(folder).join(format!("{}{:016x}", Part::prefix_of(self.stripe), self.id))
+    }
+
+    /// How the names of that stripe's parts begin.
+    pub fn prefix_of(stripe: HomeId) -> String {
+        format!("{PREFIX}{stripe}-")
     }
 
     /// Looks only at the file's length.

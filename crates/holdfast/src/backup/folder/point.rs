@@ -3,7 +3,7 @@
 //! The file is [`MAGIC`], the [`FORMAT`] (4 bytes), a [`Manifest`] and any [`Addition`]s in postcard's encoding, and the XXH3 of all that (8).
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -17,6 +17,7 @@ use holdfast_wire::time::Time;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::leftovers::Draft;
 use super::part::{Part, Shelf, naming};
 use crate::backup::{BackupError, Progress};
 use crate::heap::books::Books;
@@ -62,6 +63,7 @@ enum Addition {
 pub struct Point {
     /// With no link in it, since the nodes go by it too.
     pub(super) folder: PathBuf,
+    pub(super) as_given: PathBuf,
     pub(super) manifest: Manifest,
     number: u32,
     checksum: u64,
@@ -77,7 +79,7 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 fn number_of(name: &str) -> Option<u32> {
-    name.strip_prefix(PREFIX)?.parse().ok()
+    name.strip_prefix(PREFIX)?.parse().ok().filter(|number| name == format!("{PREFIX}{number}"))
 }
 
 /// The number for a new point.
@@ -95,7 +97,7 @@ impl Point {
 
     /// Reads a point, by default the latest, and makes sure that all its parts are there. It does not read those.
     pub fn open(folder: &Path, number: Option<u32>) -> Result<Point, BackupError> {
-        let folder = folder.canonicalize().map_err(naming(folder))?;
+        let (as_given, folder) = (folder.into(), folder.canonicalize().map_err(naming(folder))?);
         let numbers = Point::numbers(&folder)?;
         let Some((first, &last)) = numbers.first().zip(numbers.last()) else {
             return Err(BackupError::Folder("the folder has no whole backup".into()));
@@ -107,8 +109,12 @@ impl Point {
             )));
         }
         let path = path_of(&folder, number);
-        let bytes = fs::read(&path).map_err(naming(&path))?;
         let damaged = |why| BackupError::DamagedPart(path.clone(), why);
+        // Opening a pipe would wait for ever.
+        if !path.metadata().map_err(naming(&path))?.is_file() {
+            return Err(damaged("is not a plain file"));
+        }
+        let bytes = fs::read(&path).map_err(naming(&path))?;
         let (content, checksum) = bytes.split_last_chunk().ok_or_else(|| damaged("is cut short"))?;
         let checksum = u64::from_le_bytes(*checksum);
         let body = content
@@ -125,47 +131,34 @@ impl Point {
         if let Ok((Addition::Incumbents(incumbents), _)) = decode(additions) {
             manifest.incumbents = incumbents;
         }
-        let point = Point { folder, manifest, number, checksum };
+        let point = Point { folder, as_given, manifest, number, checksum };
         point.parts().try_for_each(|part| part.check_presence(&point.folder))?;
         Ok(point)
     }
 
     /// Makes the shelf's backup a point, unless another has become that one meanwhile. The parts are on the disk already.
-    pub(super) fn publish(folder: &Path, shelf: Shelf, manifest: Manifest) -> Result<Point, BackupError> {
+    pub(super) fn publish(
+        folder: &Path,
+        shelf: Shelf,
+        mut draft: Draft,
+        manifest: Manifest,
+    ) -> Result<Point, BackupError> {
         let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
         encode(&(&manifest, Addition::Incumbents(manifest.incumbents.clone())), &mut bytes);
-        let point = Point { folder: folder.into(), manifest, number: shelf.point, checksum: xxh3_64(&bytes) };
+        let point = Point {
+            folder: folder.into(),
+            as_given: folder.into(),
+            manifest,
+            number: shelf.point,
+            checksum: xxh3_64(&bytes),
+        };
         bytes.extend(point.checksum.to_le_bytes());
         point.parts().try_for_each(|part| part.check_presence(folder))?;
-        let mut draft = tempfile::NamedTempFile::new_in(shelf.path(folder))?;
         draft.write_all(&bytes)?;
-        super::access::open_up_point(draft.as_file(), folder)?;
         draft.as_file().sync_all()?;
         File::open(folder)?.sync_all()?;
-        match draft.persist_noclobber(path_of(folder, shelf.point)).map_err(io::Error::from) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(BackupError::Folder(format!(
-                "another backup has made point {} meanwhile. Run this again",
-                shelf.point
-            ))),
-            published => Ok(published.map(|_| point)?),
-        }
-    }
-
-    /// Deletes what has been left by other backups that were to become this point, and by workers that were killed.
-    pub(super) fn sweep(&self, own: Shelf) -> io::Result<()> {
-        let shelves = names_in(&self.folder)?.into_iter().filter_map(|name| Shelf::named(&name));
-        for shelf in shelves.filter(|&it| it.point == own.point && it != own) {
-            fs::remove_dir_all(shelf.path(&self.folder))?;
-        }
-        let needed =
-            Vec::from_iter(self.parts().filter(|it| it.shelf == own).map(|it| it.path(&self.folder)));
-        for entry in fs::read_dir(own.path(&self.folder))? {
-            let path = entry?.path();
-            if !needed.contains(&path) {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
+        draft.persist_noclobber(path_of(folder, shelf.point)).map_err(io::Error::from)?;
+        Ok(point)
     }
 
     pub(super) fn parts(&self) -> impl Iterator<Item = &Part> {

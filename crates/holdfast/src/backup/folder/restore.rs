@@ -3,6 +3,7 @@
 //! Each page is written with its final content, so the workers need no order among them, and a job can be done twice.
 
 use std::io::{BufWriter, Seek};
+use std::path::Path;
 
 use holdfast_wire::Layout;
 use holdfast_wire::space::PAGE_BYTES;
@@ -34,7 +35,7 @@ impl Point {
         nodes: &mut dyn Nodes,
         progress: Progress<'_>,
     ) -> Result<Restore<'_>, BackupError> {
-        let mut crew = Crew::new(nodes, &self.folder);
+        let mut crew = Crew::new(nodes, &self.folder, &self.as_given);
         crew.muster();
         crew.run(self.jobs(Task::Check), progress)?;
         drop(crew);
@@ -58,7 +59,28 @@ impl Point {
 
     /// The heap's books wait in temporary files, of up to a quarter of the data's size.
     fn transcribe(&self) -> Result<Backup, BackupError> {
-        let mut transcript = Transcript { books: self.books(), paper: Spool::new()? };
+        // Unless the user has named it, the system's temporary folder may be small, or in memory.
+        let mut places = [self.folder.clone(), std::env::temp_dir()];
+        if std::env::var_os("TMPDIR").is_some() {
+            places.reverse();
+        }
+        let first = match self.transcribe_in(&places[0]) {
+            Err(BackupError::File(error)) => error,
+            transcribed => return transcribed,
+        };
+        self.transcribe_in(&places[1]).map_err(|error| match error {
+            BackupError::File(second) => {
+                let [one, other] = places.each_ref().map(|it| it.display());
+                BackupError::Folder(format!(
+                    "cannot rewrite the heap's metadata in {one} ({first}), nor in {other} ({second}). Set TMPDIR to a folder with room"
+                ))
+            }
+            other => other,
+        })
+    }
+
+    fn transcribe_in(&self, place: &Path) -> Result<Backup, BackupError> {
+        let mut transcript = Transcript { books: self.books(), paper: Spool::new_in(place)? };
         for parts in &self.manifest.stripes {
             merge(
                 &self.folder,
@@ -72,7 +94,7 @@ impl Point {
                 },
             )?;
         }
-        let mut file = tempfile::tempfile()?;
+        let mut file = tempfile::tempfile_in(place)?;
         backup::write_books(Writer::begin(BufWriter::new(&file))?, transcript)?;
         file.rewind()?;
         Backup::read(file, &|_, _| {})
@@ -89,7 +111,7 @@ impl Restore<'_> {
         progress: Progress<'_>,
     ) -> Result<(), BackupError> {
         let stage = Stage::begin(&turn.space, turn.epoch()).map_err(explain)?;
-        let mut crew = Crew::new(nodes, &self.point.folder);
+        let mut crew = Crew::new(nodes, &self.point.folder, &self.point.as_given);
         crew.grant = Some(grant);
         crew.muster();
         crew.run(

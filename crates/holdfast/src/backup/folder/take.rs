@@ -11,7 +11,8 @@ use holdfast_wire::time::Time;
 use super::access;
 use super::crew::{Crew, Nodes, Roster};
 use super::jobs::{Job, Outcome, Pass, Task};
-use super::part::{MOST_PARTS, Shelf, naming};
+use super::leftovers::{self, Draft};
+use super::part::{self, MOST_PARTS, Shelf, naming};
 use super::point::{self, Lineage, Manifest, Point};
 use super::worker::take_moment;
 use crate::Space;
@@ -42,7 +43,7 @@ pub fn take(
     [checked, copied]: [Progress<'_>; 2],
 ) -> Result<Taken, BackupError> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(naming(folder))?;
-    let folder = folder.canonicalize()?;
+    let (as_given, folder) = (folder, folder.canonicalize()?);
     let shelf = Shelf { point: point::next_number(&folder)?, id: crate::chance::unshared() };
     let last = match (shelf.point > 1).then(|| Point::open(&folder, Some(shelf.point - 1))).transpose() {
         Err(BackupError::DamagedPart(path, why)) => {
@@ -51,21 +52,41 @@ pub fn take(
         }
         last => last?,
     };
-    // Workers make no folders. So one that sees something else at this path says so.
-    access::create_shelf(&folder, shelf)?;
-    let mut crew = Crew::new(nodes, &folder);
-    let taken = choose_base(space, &mut crew, last, checked)
-        .and_then(|base| make_passes(space, crew, (&folder, shelf), base, copied));
-    // On a network file system, the point may be there in spite of an error.
-    if taken.is_err() && Point::numbers(&folder).is_ok_and(|it| !it.contains(&shelf.point)) {
-        _ = fs::remove_dir_all(shelf.path(&folder));
-    }
+    leftovers::delete_dead_rivals(&folder, shelf)?;
+    let fill_shelf = || {
+        // Workers make no folders. So one that sees something else at this path says so.
+        access::create_shelf(&folder, shelf)?;
+        let draft = leftovers::begin_draft(&folder, shelf)?;
+        let mut crew = Crew::new(nodes, &folder, as_given);
+        let base = choose_base(space, &mut crew, last, checked)?;
+        make_passes(space, crew, (&folder, shelf, draft), base, copied)
+    };
+    let taken = fill_shelf().map_err(|error| abandon(&folder, shelf, error));
     let taken = taken?;
     File::open(&folder)?.sync_all()?;
     // The folder may be new. Its parent may not be ours to read.
     _ = File::open(folder.join("..")).and_then(|parent| parent.sync_all());
-    _ = taken.point.sweep(shelf);
+    _ = leftovers::delete_strays(&folder, shelf, part::PREFIX, taken.point.parts());
+    _ = leftovers::delete_all_rivals(&folder, shelf);
     Ok(taken)
+}
+
+/// Deletes what a failed backup has written, and returns why it failed.
+fn abandon(folder: &Path, shelf: Shelf, error: BackupError) -> BackupError {
+    let is_taken = Point::numbers(folder).map(|numbers| numbers.contains(&shelf.point));
+    // On a network file system, the point may be ours in spite of an error.
+    let is_a_rivals =
+        || Point::open(folder, Some(shelf.point)).is_ok_and(|it| it.parts().all(|it| it.shelf != shelf));
+    let error = match is_taken {
+        Ok(false) => error,
+        Ok(true) if is_a_rivals() => BackupError::Folder(format!(
+            "another backup has made point {} meanwhile. Run this again",
+            shelf.point
+        )),
+        _ => return error,
+    };
+    _ = fs::remove_dir_all(shelf.path(folder));
+    error
 }
 
 /// The last point, if another may be added to it and all its parts are whole.
@@ -93,7 +114,7 @@ fn choose_base(
 fn make_passes(
     space: &Space,
     mut crew: Crew,
-    (folder, shelf): (&Path, Shelf),
+    (folder, shelf, draft): (&Path, Shelf, Draft),
     last: Option<Point>,
     progress: Progress<'_>,
 ) -> Result<Taken, BackupError> {
@@ -113,6 +134,7 @@ fn make_passes(
         base = base.filter(|_| earlier.is_some());
         let (since, mut stripes) = earlier
             .map_or((Time::ZERO, vec![Vec::new(); layout.homes as usize]), |it| (it.stamp, it.stripes));
+        leftovers::delete_strays(folder, shelf, part::PREFIX, stripes.iter().flatten())?;
         let task = Task::Copy(Pass { shelf, timeline, since, stamp });
         let jobs = (0..).zip(&stripes).map(|(stripe, parts)| Job { stripe, parts: parts.clone(), task });
         let outcomes = crew.run(jobs, progress)?;
@@ -144,7 +166,7 @@ fn make_passes(
         if is_valid && is_exact {
             let has_limited_writes = crew.write_bytes_per_s.is_some();
             drop(crew);
-            let point = Point::publish(folder, shelf, manifest)?;
+            let point = Point::publish(folder, shelf, draft, manifest)?;
             let added_bytes = point.parts().filter(|it| it.shelf == shelf).map(|it| it.len_bytes).sum();
             return Ok(Taken { point, base, added_bytes, passes, has_limited_writes });
         }

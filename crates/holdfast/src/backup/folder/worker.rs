@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +40,8 @@ const WRITERS_PER_JOB: usize = 6;
 const PAGES_PER_SECTION: usize = 256;
 /// A window grows only if it is full, and a few large sections would leave up to half of it unused.
 const SECTIONS_PER_WINDOW: usize = 8;
+const OUT_OF_REACH: [ErrorKind; 3] =
+    [ErrorKind::NotFound, ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
 const PAGE: u64 = PAGE_BYTES as u64;
 
 /// Serves a node until its orders end, or no command has sent any for a while. `report` gets the answer to each.
@@ -55,16 +58,17 @@ pub fn work(cluster_file: &Path, orders: &Receiver<Vec<u8>>, mut report: impl Fn
             report(&to_bytes(&Report { session, jobs: None }));
             continue;
         };
-        let new = || {
-            let site = Site {
-                cluster_file: cluster_file.into(),
-                folder: folder.into(),
-                grant,
-                space: Mutex::default(),
-            };
-            Session { site: Arc::new(site), heard_at: Instant::now(), jobs: BTreeMap::new() }
+        let folder = PathBuf::from(folder);
+        let site = || {
+            let (cluster_file, folder, grant) = (cluster_file.into(), folder.clone(), grant.clone());
+            Arc::new(Site { cluster_file, folder, grant, space: Mutex::default() })
         };
-        let jobs = Some(sessions.entry(session).or_insert_with(new).follow(jobs));
+        let new = || Session { site: site(), heard_at: Instant::now(), jobs: BTreeMap::new() };
+        let ordered = sessions.entry(session).or_insert_with(new);
+        if ordered.site.folder != folder {
+            ordered.site = site();
+        }
+        let jobs = Some(ordered.follow(jobs));
         report(&to_bytes(&Report { session, jobs }));
     }
 }
@@ -124,6 +128,9 @@ fn start(site: Arc<Site>, job: Job) -> Wanted {
         drop(site);
         *lock(&theirs.state) = match outcome {
             Ok(outcome) => State::Done(outcome),
+            Err(BackupError::File(error)) if OUT_OF_REACH.contains(&error.kind()) => State::Unable(format!(
+                "{error}. Each node must see the folder at that path, with the rights to use it"
+            )),
             Err(
                 error @ (BackupError::File(_)
                 | BackupError::Cluster(
@@ -191,7 +198,7 @@ impl Site {
         // The key stays off the disk.
         let memory =
             memfd_create("cluster", MemfdFlags::CLOEXEC).and_then(|it| fchmod(&it, Mode::RUSR).map(|()| it));
-        let mut file = File::from(memory.map_err(std::io::Error::from)?);
+        let mut file = File::from(memory.map_err(io::Error::from)?);
         file.write_all(grant)?;
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
         Ok((Space::attach_with(path, options(Purpose::RestoreWorker))?, Some(file)))
@@ -202,23 +209,14 @@ impl Site {
         let part = Part::new(pass.shelf, job.stripe);
         let path = part.path(&self.folder);
         let file = super::access::create_part(&self.folder, &part)?;
-        let space = self.space()?;
         let copied = thread::scope(|scope| {
-            let (fetched, unwritten) = sync_channel::<Vec<Changes>>(MAX_ROUNDS_UNWRITTEN);
-            let mut writer = part::Writer::new(Trickle::new(&file), part, space.0.layout.border());
-            let writing = thread::Builder::new().spawn_scoped(scope, || {
-                for changes in unwritten {
-                    let pages = changes.iter().flat_map(Changes::pages);
-                    let mut pages = Vec::from_iter(
-                        pages.filter(|it| pass.since != Time::ZERO || *it.1 != [0; PAGE_BYTES]),
-                    );
-                    pages.sort_unstable_by_key(|(lines, _)| lines.page);
-                    pages.into_iter().try_for_each(|(lines, bytes)| writer.put(lines, bytes))?;
-                }
-                writer.end()
-            })?;
-            let is_exact = self.fetch(&space, job, pass, board, move |changes| fetched.send(changes).is_ok());
-            let part = writing.join().expect("writing does not panic").map_err(naming(&path))?;
+            let space = self.space()?;
+            let (fetched, unwritten) = sync_channel::<Round>(MAX_ROUNDS_UNWRITTEN);
+            let writer = part::Writer::new(Trickle::new(&file), part, space.0.layout.border());
+            let write = || write_part(writer, (&file, &path), unwritten, pass, board);
+            let writing = thread::Builder::new().spawn_scoped(scope, write)?;
+            let is_exact = self.fetch(&space, job, pass, move |round| fetched.send(round).is_ok());
+            let part = writing.join().expect("writing does not panic")?;
             let Some(is_exact) = is_exact? else { return Ok(Outcome::OtherTimeline) };
             if part.len_bytes == 0 {
                 return Ok(Outcome::Copied { part: None, is_exact });
@@ -241,8 +239,7 @@ impl Site {
         space: &Space,
         job: &Job,
         pass: Pass,
-        board: &Board,
-        keep: impl Fn(Vec<Changes>) -> bool,
+        keep: impl Fn(Round) -> bool,
     ) -> Result<Option<bool>, BackupError> {
         let mut copier = Copier::new(ROUND_BYTES, &space.0.layout.timing).of_stripe(job.stripe, pass.since);
         if space.0.layout.cells > 0 {
@@ -273,11 +270,10 @@ impl Site {
                         .try_for_each(|part| part.list(&self.folder, |pages| copier.revisit(pages)))?;
                 }
                 is_listed = true;
-                if !keep(changes) {
+                let (done, all) = copier.progress();
+                if !keep(Round { changes, done: done as u64 * PAGE, all: all as u64 * PAGE }) {
                     return Ok(Some(false));
                 }
-                let (done, all) = copier.progress();
-                board.note(done as u64 * PAGE, all as u64 * PAGE)?;
                 (failures, fetched_at) = (0, Instant::now());
             };
             failures += 1;
@@ -323,6 +319,42 @@ impl Site {
             writers.send(pages, bytes)
         })
     }
+}
+
+/// What one round trip has fetched, and the job's progress after it.
+struct Round {
+    changes: Vec<Changes>,
+    done: u64,
+    all: u64,
+}
+
+/// It is this thread that tells the progress, since a slow folder keeps it minutes behind the one that fetches.
+fn write_part(
+    mut writer: part::Writer<Trickle<'_>>,
+    (file, path): (&File, &Path),
+    rounds: Receiver<Round>,
+    pass: Pass,
+    board: &Board,
+) -> Result<Part, BackupError> {
+    let mut written = 0;
+    for Round { changes, done, all } in rounds {
+        // The next backup deletes a killed one's parts, and needs their room.
+        if file.metadata().is_ok_and(|it| it.nlink() == 0) {
+            return Err(naming(path)(io::Error::other("it was deleted while it was written")).into());
+        }
+        let pages = changes.iter().flat_map(Changes::pages);
+        let mut pages =
+            Vec::from_iter(pages.filter(|it| pass.since != Time::ZERO || *it.1 != [0; PAGE_BYTES]));
+        pages.sort_unstable_by_key(|(lines, _)| lines.page);
+        for (lines, bytes) in pages {
+            writer.put(lines, bytes).map_err(naming(path))?;
+            written = done.min(written + PAGE);
+            board.note(written, all)?;
+        }
+        written = done;
+        board.note(written, all)?;
+    }
+    Ok(writer.end().map_err(naming(path))?)
 }
 
 /// A reader with a new stamp. It outlasts a failover of the root.

@@ -176,7 +176,14 @@ impl Endpoint {
     }
 
     /// What it means that the listener has answered [`Verdict::Barred`].
-    pub(super) fn explain_verdict(&self, key: Key, bar: Bar) -> Failure {
+    pub(super) fn explain_verdict(&mut self, key: Key, bar: Bar) -> Failure {
+        if !self.connections[key].is_outdated
+            && matches!(bar, Bar::Removed(_))
+            && let Some(next) = self.keyring.source.next_role(&self.credentials)
+        {
+            self.credentials = next;
+            self.connections.iter_mut().for_each(|(_, connection)| connection.is_outdated = true);
+        }
         match bar {
             _ if self.connections[key].is_outdated => Failure::Redundant,
             Bar::Retired if self.has_newer_authority(key) => Refusal::ItsKey(bar).into(),
