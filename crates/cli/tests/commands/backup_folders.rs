@@ -174,7 +174,7 @@ fn what_a_killed_backup_has_left_is_gone_before_the_next_writes() {
     let shelf = cluster.folder().join("saved/parts-1-0000000000000007");
     fs::create_dir_all(&shelf).unwrap();
     ["draft", "stripe-0-0000000000000007"].iter().for_each(|name| fs::write(shelf.join(name), "").unwrap());
-    back_up_after(cluster.folder(), || assert!(!shelf.exists()));
+    back_up_beside(cluster.folder(), || assert!(!shelf.exists()));
 }
 
 #[test]
@@ -355,10 +355,9 @@ fn workers_find_their_way_through_cells() {
     assert_filled(&attach(target.folder()), block, 8);
 }
 
-/// The real nodes. Something happens just before they get their first jobs.
-struct Preceded<F>(Surveyor, Option<F>);
+struct Real(Surveyor);
 
-impl<F: FnOnce()> Nodes for Preceded<F> {
+impl Nodes for Real {
     fn roster(&mut self) -> Roster {
         roster_of(&mut self.0)
     }
@@ -369,9 +368,6 @@ impl<F: FnOnce()> Nodes for Preceded<F> {
         limit: Option<u64>,
         wait: Duration,
     ) -> Vec<(NodeId, Vec<u8>)> {
-        if let Some(event) = self.1.take() {
-            event();
-        }
         self.0.exchange_jobs(orders, limit, wait)
     }
 
@@ -380,12 +376,13 @@ impl<F: FnOnce()> Nodes for Preceded<F> {
     }
 }
 
-/// As [`BACK_UP`], with `event` between the first look at the cluster and the first copying.
-pub fn back_up_after(folder: &Path, event: impl FnOnce()) -> Taken {
-    let file = folder.join("cluster.toml");
-    let mut nodes = Preceded(Surveyor::new(&ClusterFile::load(&file).unwrap()).unwrap(), Some(event));
+/// As [`BACK_UP`], with `event` amid the first pass: after the look at the cluster that begins it, and before the one that ends it.
+pub fn back_up_beside(folder: &Path, event: impl FnOnce() + Send) -> Taken {
+    let (file, event) = (folder.join("cluster.toml"), std::sync::Mutex::new(Some(event)));
+    let mut nodes = Real(Surveyor::new(&ClusterFile::load(&file).unwrap()).unwrap());
     let reader = holdfast::backup::attach(&file).unwrap();
-    holdfast::backup::folder::take(&reader, &mut nodes, &folder.join("saved"), [&|_, _| {}; 2]).unwrap()
+    let copied = |_, _| _ = event.lock().unwrap().take().map(|event| event());
+    holdfast::backup::folder::take(&reader, &mut nodes, &folder.join("saved"), [&|_, _| {}, &copied]).unwrap()
 }
 
 /// A backup waits for a home that is down, and the order that brings the home back may lose commits that the last point has.
@@ -396,7 +393,7 @@ fn an_order_during_a_backup_makes_it_copy_everything() {
     count(&attach(folder), 7);
     succeeds(folder, BACK_UP);
     let order = || drop(succeeds(folder, "trust-disks on --cluster cluster.toml"));
-    assert_eq!(back_up_after(folder, order).base, None);
+    assert_eq!(back_up_beside(folder, order).base, None);
     assert_contains(&succeeds(folder, BACK_UP), "the changes since point 2");
 
     let target = Cluster::start(1, 2);

@@ -8,7 +8,7 @@ use holdfast_wire::NodeId;
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
 
 use crate::backup::restore_words;
-use crate::backup_folders::{BACK_UP, back_up_after, fill, read_mib};
+use crate::backup_folders::{BACK_UP, back_up_beside, fill, read_mib};
 use crate::mistakes::Stepped;
 use crate::*;
 
@@ -90,7 +90,7 @@ fn a_home_that_goes_back_during_a_pass_makes_the_backup_copy_everything() {
     let mut lone = Lone::start();
     let folder = lone.cluster.folder().to_owned();
     succeeds(&folder, BACK_UP);
-    assert_eq!(back_up_after(&folder, || lone.go_back()).base, None);
+    assert_eq!(back_up_beside(&folder, || lone.go_back()).base, None);
     lone.assert_restores_as_it_is("saved");
 }
 
