@@ -10,7 +10,7 @@ For a C++ `map`, `(1, 2) in miles` and `"Acme" in billed` were false.
 
 **Cause.** An array equalled a tuple, and hashed as its bytes or its address. A container's `in` used `==`, which is false between a struct and a tuple, and between `bytes` and `str`.
 
-**Fix.** A copied array hashes as its tuple, and a C++ map or set gives such keys as copies. What cannot hash as all its equals do has no hash: an array in the space, which may change, and an array of `u8`, which equals both `bytes` and a tuple.
+**Fix.** A copied array hashes as its tuple, and a C++ map or set gives such keys as copies, and pairs as named tuples. What cannot hash as all its equals do has no hash: an array in the space, which may change, and an array of `u8`, which equals both `bytes` and a tuple.
 A container's `in` reads its argument as the key's type, and raises if it is none. A `Map` is compared with a `dict` by its encoded keys. A struct refuses to be compared with a tuple, a `dict` or a record, since a lookup takes some of those for it.
 
 **Cost.** A program that put such arrays into a set, or called `dict` on a map with keys of `u8`, gets a `TypeError` that says what to convert. Keeping a hash for them would have kept the silent miss for one of their two forms.

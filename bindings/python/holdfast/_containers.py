@@ -6,14 +6,14 @@ A container's allocator and functions lie before its pointers, so those are foun
 import struct
 from collections.abc import Iterator
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._keys import contents
 from ._layout import Field
-from ._objects import Opaque, Span, copy
+from ._objects import Opaque, Span, Struct, copy
 from ._place import Object, Place
 from ._values import class_of, decode, follow, read_field
 
@@ -40,7 +40,16 @@ def _in_order(near: Place, top: int) -> Iterator[Place]:
         yield from _in_order(node, right)
 
 
+class Pair(NamedTuple):
+    """A key that is a `std::pair`."""
+
+    first: Any
+    second: Any
+
+
 def _hashable(key: Any) -> Any:
+    if isinstance(key, Struct) and key._hf_type.name == "pair" and list(key._hf_type.fields) == ["first", "second"]:
+        return Pair(_hashable(key._hf_get("first")), _hashable(key._hf_get("second")))
     return copy(key) if isinstance(key, Span) else key
 
 

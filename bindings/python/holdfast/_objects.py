@@ -93,6 +93,10 @@ class Opaque(Object, shows="opaque"):
         return self._hf_bytes()
 
 
+def _is_byte(of: Type) -> bool:
+    return of.size == 1 and of.kind in ("signed", "unsigned")
+
+
 class Elements(Object, Sequence[T]):
     """What `Span` and `Array` share. A slice is a `Span` of the same memory."""
 
@@ -145,7 +149,7 @@ class Elements(Object, Sequence[T]):
             yield decode(place, element)
 
     def __eq__(self, other: object) -> bool:
-        if isinstance(other, list | tuple) or (isinstance(other, bytes) and self._hf_type.element.size == 1):
+        if isinstance(other, list | tuple) or (isinstance(other, bytes) and _is_byte(self._hf_type.element)):
             return list(self) == list(other)
         return super().__eq__(other)
 
@@ -182,8 +186,7 @@ class Span(Elements[T], shows="array"):
         """A copy hashes as the tuple that it equals."""
         if isinstance(self._hf_place, Stored):
             return super().__hash__()
-        element = self._hf_type.element
-        if (element.kind, element.size) == ("unsigned", 1):
+        if _is_byte(self._hf_type.element):
             raise TypeError(f"a {self._hf_type} equals both bytes and a tuple, which hash apart; convert it to either")
         return hash(tuple(self))
 

@@ -53,7 +53,8 @@ def test_a_cpp_container_finds_its_keys_or_raises(cluster, space, name):
             assert all(key in container for key in present) and absent not in container
             with pytest.raises(TypeError):
                 assert unfit in container
-        assert dict(book.weights)[60, 7] == 20
+        assert dict(book.weights)[60, 7] == 20 and dict(book.miles)[1, 2] == 3.5 and pair.second == 2
+        assert set(book.rounds) == {(b"Al", (4, 5))}
 
     flags = cluster.run("pkg-config", "--cflags", "--libs", "holdfast-plain").split()
     cluster.run("g++", "-std=c++20", Path(__file__).parent / "programs/book.cpp", *flags, "-o", "book")
