@@ -20,7 +20,7 @@ Creating a root is not checked. There nothing tells a new field from a migration
 **Cost.** Both moments list the roots. The second comes once for each attachment and layout, and only in a build that is out of date. Structs count as one if they have the same size and name.
 
 **Renamed structs.** Two builds that also renamed the struct, each in its own way, were not compared. Now a program that has another name for it than its root has is compared with every struct of that size and those older fields, whatever its name.
-Doing so always would refuse a `Truck` and a `Driver` that both began as an id and spare bytes. So one way is left: a build that renames the struct creates a root, an old build carries its field to another root, and a build with the old name then names those bytes there. The old build is refused the first root from then on.
+Doing so always would refuse a `Truck` and a `Driver` that both began as an id and spare bytes. So [one way is left](renamed-spare-bytes.md).
 
 The first fix compared only a field's name, place and outermost kind, so `[u64; 3]` passed for `[f64; 3]`, and any pointer for any other. Now the types are compared as a root's are. A field also [outlives its root](spare-bytes-outlive-their-root.md).
 

@@ -144,6 +144,24 @@ fn spare_bytes_have_one_meaning_in_builds_that_rename_their_struct() {
 }
 
 #[test]
+fn a_field_that_is_carried_from_a_renamed_struct_keeps_its_meaning() {
+    holdfast::plain! {
+        struct Task { id: u64, cost: u64, spare: Spare<24> }
+    }
+    let (_cluster, space) = start(1);
+    space.run(|section| section.root_or_create("task", |_| Ok(Task { cost: 7, ..Task::zeroed() }))).unwrap();
+    let carry = |section: &mut Section| {
+        let job = section.root::<first::Job>("task")?.unwrap();
+        section.root_or_create("archive", |section| section.load(job))
+    };
+    space.run(carry).unwrap();
+    let recorded = space.run(|section| section.record_layout::<with_price::Job>("archive"));
+    holdfast_known::known_issue("renamed-spare-bytes", "a cost passes for a price", || {
+        assert!(recorded.is_err(), "a cost passes for a price");
+    });
+}
+
+#[test]
 fn a_field_is_recorded_for_each_root_of_that_name_that_an_old_build_makes_later() {
     let (_cluster, space) = start(1);
     space.run(|section| section.record_layout::<with_cost::Job>("job")).unwrap();
