@@ -37,8 +37,9 @@
 
 namespace holdfast {
 
-// A Ptr or a collection does not save a type that has a raw pointer, or that may hide one, as a union does. If a T's lead
-// only into the space, say so: `template <> inline constexpr bool holdfast::allow_pointers<T> = true;`.
+// A Ptr or a collection does not save a type that has a raw pointer, or that may hide one, as a union does. Nor may a root lead to
+// a union or a variant that has one. If a T's lead only into the space, say so:
+// `template <> inline constexpr bool holdfast::allow_pointers<T> = true;`.
 template <class T>
 inline constexpr bool allow_pointers = false;
 

@@ -14,6 +14,7 @@
 #include "arguments.hpp"
 #include "enumerators.hpp"
 #include "fields.hpp"
+#include "hidden_pointers.hpp"
 
 namespace holdfast {
 
@@ -83,7 +84,7 @@ class LayoutWriter {
   template <class T>
   static LayoutText json_of() {
     LayoutWriter layout;
-    layout.index_of<T>();
+    layout.index_of_whole<T>();
     return R"({"version":1,"types":)" + list(layout.entries_) + "}";
   }
 
@@ -95,7 +96,7 @@ class LayoutWriter {
   template <class Target>
   LayoutText pointer() {
     if constexpr (std::is_void_v<Target> || std::is_function_v<Target>) return kind("pointer");
-    else return kind("pointer") + R"(,"to":)" + index_of<Target>();
+    else return kind("pointer") + R"(,"to":)" + index_of_whole<Target>();
   }
 
   template <class Element>
@@ -110,9 +111,9 @@ class LayoutWriter {
       description += R"(,"key":)" + detail::decimal(entries_.size());
       entries_.push_back(entry(kind("text"), {}));
     } else if constexpr (!std::is_void_v<Key>) {
-      description += R"(,"key":)" + index_of<Key>();
+      description += R"(,"key":)" + index_of_whole<Key>();
     }
-    return description + R"(,"value":)" + index_of<Value>();
+    return description + R"(,"value":)" + index_of_whole<Value>();
   }
 
   // A class that is known only by its name, its size, and the types that it contains or leads to.
@@ -148,6 +149,13 @@ class LayoutWriter {
     std::size_t size, align;
     std::uint64_t tag;
   };
+
+  // For a type that lies within no other, which could have allowed its pointers.
+  template <class T>
+  LayoutText index_of_whole() {
+    detail::refuse_hidden_pointers<T>();
+    return index_of<T>();
+  }
 
   template <class Qualified>
   LayoutText index_of() {
@@ -284,6 +292,8 @@ LayoutText order_of(...) {
 
 template <class T>
 struct Describe {
+  using ByDefault = T;
+
   static LayoutText in([[maybe_unused]] LayoutWriter &layout) {
     using Writer = LayoutWriter;
     if constexpr (std::is_same_v<T, bool>) return Writer::kind("bool");
@@ -305,6 +315,7 @@ struct Describe {
   static LayoutText of_class(LayoutWriter &layout) {
     static_assert(detail::size_of<T> != 0, "a root leads to this type, so include its definition where the root is used");
     if constexpr (detail::is_of_standard_library<T> && !detail::lists_fields<T>) {
+      if constexpr (std::is_void_v<detail::HeldInPlace<T>>) detail::refuse_hidden_pointers(typename detail::ContentsOf<T>::type{});
       const detail::Spelling deciding = detail::spelling_of(detail::Deciding<T>{});
       return LayoutWriter::key("arguments", deciding.types()) + LayoutWriter::key("lambdas", deciding.lambdas()) +
              layout.opaque("std::" + detail::name_of<T>() + detail::order_of<T>(0), typename detail::ContentsOf<T>::type{});

@@ -1,13 +1,13 @@
 ---
 status: limit
 kind: unseen-code
-summary: A pointer to a process's own memory is saved if it is written with no type to show it, as from C or by `memcpy`, or in a type that `allow_pointers` exempts. So is one in a union, or in a small variant that the compiler takes apart, and with GCC 12 an array of them in a class that hides its fields. The next process crashes on it.
+summary: A pointer to a process's own memory is saved if it is written with no type to show it, as from C or by `memcpy`, or in a type that `allow_pointers` exempts. So is one in a union or a variant to which no typed root leads, or in a small optional that the compiler takes apart, and with GCC 12 an array of them in a class that hides its fields. The next process crashes on it.
 workaround: Keep only pointers into the space there.
 tests: [`a_local_pointer_that_is_copied_as_bytes_is_not_saved`](../../crates/ffi/tests/suite/plain/mod.rs)
 ---
 # local-pointers-in-space: a local pointer can be saved as bytes
 
-**Fixed where the pass knows the type ([local-pointer](local-pointer.md)). Fixed for `Ptr` and the collections too: see the end. The rest is a limit.**
+**Fixed where the pass knows the type ([local-pointer](local-pointer.md)). Fixed for `Ptr` and the collections too: see the end. A root [refuses a union that has one](union-saves-local-pointer.md). The rest is a limit.**
 
 **How it shows.** A pointer to the process's own memory is saved, and the next process crashes on it or reads nonsense. That is still so if it is written by `hf_write`, in a struct through `holdfast::Ptr`, or by a block as a number, in a union, or by `memcpy`.
 A block is refused even then if the pointer leads into memory that its try has allocated and kept.

@@ -276,6 +276,35 @@ fn a_pair_is_a_key_unless_it_has_padding() {
     }
 }
 
+#[test]
+fn a_root_does_not_lead_to_a_raw_pointer_in_a_union_or_a_variant() {
+    let cluster = Cluster::start(1, 1);
+    let body = "section.root<Job>(\"job\")";
+    let delay = "using Delay = std::variant<long, const char *>;";
+    for job in [
+        "using Job = Delay;",
+        "struct Job { std::optional<Delay> delays[2]; };",
+        "struct Job { std::vector<std::pair<int, std::variant<int, std::string_view>>> *notes; };",
+        "union Raw { long id; long *stop; HOLDFAST_FIELDS(Raw, id, stop); }; struct Job { Queue<Raw> stops; };",
+    ] {
+        for complaint in complaints(&cluster, &format!("{delay} {job}"), body) {
+            assert!(complaint.contains("which has a raw pointer"), "{job}: {complaint}");
+        }
+    }
+    let harmless = format!(
+        "{delay} struct Own {{ Delay delay; }}; template <> inline constexpr bool holdfast::allow_pointers<Own> = true;
+         struct Job {{ Own own; Job *next; std::variant<long, std::string, Ptr<Job>, std::unique_ptr<Job>> note; }};"
+    );
+    assert_eq!(complaints(&cluster, &harmless, body), ["", ""]);
+    for compiler in ["g++ -std=c++17", "clang++ -std=c++20"] {
+        run(
+            &cluster,
+            &compile(&cluster, compiler, &program("cpp/layouts/anonymous_union.cpp"), "holdfast"),
+            &[],
+        );
+    }
+}
+
 /// Every way to save a `Job`, given one as `job` and a `Ptr` to one as `to`.
 const SAVES: [&str; 6] = [
     "section.make(job)",
