@@ -42,9 +42,9 @@ class Array {
   Ptr<T> at(Section& section, uint64_t index) const { return Ptr<T>(locate(section, index, 1)); }
 
   T get(Section& section, uint64_t index) const {
-    T value;
-    read(section, index, &value, 1);
-    return value;
+    detail::Room<T> room;
+    read(section, index, std::addressof(room.value()), 1);
+    return room.value();
   }
   void set(Section& section, uint64_t index, const T& value) const { write(section, index, &value, 1); }
 
@@ -74,7 +74,18 @@ struct Claim {
   uint64_t priority;
   T value;
   hf_claim ticket;
+  HOLDFAST_FIELDS(Claim, priority, value, ticket);
 };
+
+// C's struct cannot list its fields, and C++17 shows no names for them.
+namespace detail::listed {
+struct hf_claim {
+  uint64_t slot, token;
+  HOLDFAST_FIELDS(hf_claim, slot, token);
+};
+}  // namespace detail::listed
+template <>
+struct Describe<hf_claim> : Describe<detail::listed::hf_claim> {};
 
 namespace detail {
 
@@ -107,7 +118,8 @@ class QueueBase {
   // entry arrives, the try fails with a conflict and the body runs again.
   template <class In, IfSection<In> = 0>
   std::optional<Entry> pop(In&& in, Wait wait = {}) const {
-    Entry entry;
+    Room<Entry> room{};
+    Entry& entry = room.value();
     bool found = false;
     operate(in, Mode::writing, [&, queue = handle_](hf_section* section) {
       return hf_queue_pop(section, &queue, to_ms(wait), &entry.first, &entry.second, sizeof(T), &found);
@@ -132,7 +144,8 @@ class QueueBase {
   // unless that is zero, if the claim has not been completed or released by then.
   template <class In, IfSection<In> = 0>
   std::optional<Claim<T>> claim(In&& in, Wait wait = {}, Wait time_limit = {}) const {
-    Claim<T> job;
+    Room<Claim<T>> room{};
+    Claim<T>& job = room.value();
     bool found = false;
     const uint32_t limit_ms = to_limit_ms(time_limit);
     operate(in, Mode::writing, [&, queue = handle_, ms = to_ms(wait), limit_ms](hf_section* section) {
@@ -167,7 +180,8 @@ class QueueBase {
   // An entry that a pop could take, left in place.
   template <class In>
   std::optional<Entry> peek(In&& in) const {
-    Entry entry;
+    Room<Entry> room{};
+    Entry& entry = room.value();
     bool found = false;
     operate(in, Mode::read_only, [&, queue = handle_](hf_section* section) {
       return hf_queue_peek(section, &queue, &entry.first, &entry.second, sizeof(T), &found);
@@ -318,12 +332,12 @@ class MapBase {
  private:
   template <class In>
   std::optional<V> call(decltype(hf_map_get)* function, In& in, Mode mode, Key key) const {
-    V value{};
+    Room<V> value{};
     bool found = false;
     detail::operate(in, mode, [&, map = handle_, key = KeyBytes(key)](hf_section* section) {
-      return function(section, &map, key.data(), key.size(), &value, sizeof(V), &found);
+      return function(section, &map, key.data(), key.size(), value.bytes, sizeof(V), &found);
     }, &found);
-    return found ? std::make_optional<V>(value) : std::nullopt;
+    return found ? std::make_optional<V>(value.value()) : std::nullopt;
   }
 
  protected:
@@ -398,14 +412,16 @@ class Queue : public detail::QueueBase<T> {
   }
 
   std::optional<std::pair<uint64_t, T>> call_pop(const Space& space, detail::Wait wait = {}) const {
-    std::pair<uint64_t, T> entry;
+    detail::Room<std::pair<uint64_t, T>> room{};
+    auto& entry = room.value();
     bool found = false;
     check(hf_queue_call_pop(space.handle(), this->handle(), detail::to_ms(wait), &entry.first, &entry.second, sizeof(T), &found));
     return found ? std::optional(entry) : std::nullopt;
   }
 
   std::optional<Claim<T>> call_claim(const Space& space, detail::Wait wait = {}, detail::Wait time_limit = {}) const {
-    Claim<T> job;
+    detail::Room<Claim<T>> room{};
+    Claim<T>& job = room.value();
     bool found = false;
     check(hf_queue_call_claim(space.handle(), this->handle(), detail::to_ms(wait), detail::to_limit_ms(time_limit), &job.ticket,
                               &job.priority, &job.value, sizeof(T), &found));

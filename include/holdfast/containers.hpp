@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <holdfast/allocator.hpp>
+#include <holdfast/stored_order.hpp>
 #include <list>
 #include <map>
 #include <queue>
@@ -150,10 +151,12 @@ enum class NoElements {};
 
 // A map or a set.
 template <class Base, class Local, class... Functions>
-class Keyed : public Placed<Base, IfStateless<Local, Functions...>> {
+class Keyed : public WithCheckedKeys<Placed<Base, IfStateless<Local, Functions...>>, Base> {
+  using Parent = WithCheckedKeys<Placed<Base, IfStateless<Local, Functions...>>, Base>;
+
  public:
-  using Placed<Base, IfStateless<Local, Functions...>>::Placed;
-  using Base::insert;
+  using Parent::Parent;
+  using Parent::insert;
 
   // Through a temporary container, the hash or comparison function would be replaced too.
   // These are templates since the elements' type may be incomplete here.

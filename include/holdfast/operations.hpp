@@ -40,11 +40,17 @@ void operate(In &in, Mode mode, Operation operation, [[maybe_unused]] const bool
   }
 }
 
+// No constructor runs, since a field's default value may create a collection.
+template <class T>
+Room<T> room_with(const void *bytes) {
+  Room<T> room;
+  std::memcpy(room.bytes, bytes, sizeof(T));
+  return room;
+}
+
 template <class T>
 Room<T> bytes_of(const T &value) {
-  Room<T> copy;
-  std::memcpy(copy.bytes, std::addressof(value), sizeof(T));
-  return copy;
+  return room_with<T>(std::addressof(value));
 }
 
 // Has a section with plain pointers check a value that is bound for a collection, as it would any store to the space.
@@ -71,7 +77,7 @@ struct KeyBytes {
   static constexpr std::size_t declared_len = sizeof(K);
 
   explicit KeyBytes(Argument key) { std::memcpy(bytes, std::addressof(key), sizeof(K)); }
-  static void decode(K &key, const char *from, std::size_t) { std::memcpy(std::addressof(key), from, sizeof(K)); }
+  static K decode(const char *from, std::size_t) { return room_with<K>(from).value(); }
   const char *data() const { return bytes; }
   std::size_t size() const { return sizeof(K); }
 
@@ -84,7 +90,7 @@ struct KeyBytes<K, true> : std::string {
   static constexpr std::size_t declared_len = HF_STRING_KEYS;
 
   explicit KeyBytes(Argument key) : std::string(key) {}
-  static void decode(K &key, const char *from, std::size_t len) { key.assign(from, len); }
+  static K decode(const char *from, std::size_t len) { return K(from, len); }
 };
 
 // Local copies of some entries, for hf_map_insert_many.
@@ -146,14 +152,14 @@ class Shown {
 
   std::vector<std::pair<K, V>> decode() const {
     if (lacks_memory_) throw std::bad_alloc();
-    std::vector<std::pair<K, V>> entries(count_);
+    std::vector<std::pair<K, V>> entries;
+    entries.reserve(count_);
     const char *next = bytes_;
-    for (auto &[key, value] : entries) {
+    while (entries.size() < count_) {
       std::size_t key_len;
       std::memcpy(&key_len, next, sizeof key_len);
       next += sizeof key_len;
-      KeyBytes<K>::decode(key, next, key_len);
-      std::memcpy(static_cast<void *>(std::addressof(value)), next + key_len, sizeof(V));
+      entries.emplace_back(KeyBytes<K>::decode(next, key_len), room_with<V>(next + key_len).value());
       next += key_len + sizeof(V);
     }
     return entries;
@@ -171,7 +177,7 @@ class Shown {
     void *larger;
     if constexpr (is_plain<In>) {
       larger = holdfast_plain_scratch(capacity);
-      if (larger && bytes_) std::memcpy(larger, bytes_, len_);
+      if (larger && bytes_ && larger != bytes_) std::memcpy(larger, bytes_, len_);
     } else {
       larger = std::realloc(bytes_, capacity);
     }

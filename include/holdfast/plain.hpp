@@ -45,6 +45,7 @@ void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
 void holdfast_plain_prefetch(const void *start, std::size_t len) noexcept;
 void holdfast_plain_restart_on_change() noexcept;
 void holdfast_plain_set_name(const char *name) noexcept;
+void holdfast_plain_undo_on_throw() noexcept;
 // Throws Invalid. Its twin does nothing.
 void holdfast_plain_before_following_ptr();
 // These two run the original of the function that they are given, and not its twin.
@@ -76,6 +77,9 @@ inline void prefetch(const void *start, std::size_t len) noexcept { detail::hold
 inline void restart_on_change() noexcept { detail::holdfast_plain_restart_on_change(); }
 // Names the whole section, for the slow log, `holdfast conflicts` and `holdfast watch`.
 inline void set_name(const char *name) noexcept { detail::holdfast_plain_set_name(name); }
+// Says that the variables outside this section should revert, if an exception leaves it after it has changed the space. Without
+// this, such an exception becomes Invalid if any would. It holds for the whole section, and does nothing outside one.
+inline void undo_on_throw() noexcept { detail::holdfast_plain_undo_on_throw(); }
 
 // Each of these does what holdfast::Section's function of the same name does.
 template <class T>
@@ -99,7 +103,8 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 // Runs `body()` as a section, exactly once, and returns its value. If that cannot be done, it undoes the body's
 // effects on this process and throws Unavailable, Unknown, NoSpace, Invalid or std::bad_alloc. An exception from the
 // body comes out only if what the body read was current. If the body has changed the space by then, all of it is undone
-// too, in this process as well. Only the exception stays, so it must own nothing that is older than the section.
+// too. Only the exception stays, so it must own nothing that is older than the section, and point to nothing that is undone.
+// If that reverts a variable outside the section, the body must have called `undo_on_throw`. Otherwise it throws Invalid.
 //
 // Inside another section with plain pointers it becomes a part of that one, and cannot be undone alone. So the outer one
 // throws Invalid if it catches an exception that this one has thrown after changing the space.

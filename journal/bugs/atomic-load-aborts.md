@@ -1,16 +1,15 @@
 ---
-status: open
-kind: crashes
-summary: A plain section that loads a `std::atomic` in the space, or passes a string there to `strcasecmp`, ends the program. It should throw `Invalid`.
-workaround: Use ordinary fields in the space, and copy such a string first.
-tests: [`atomic-load-aborts`](../../testing/cases/cases/atomic-load-aborts.py)
+status: fixed
 ---
-# atomic-load-aborts: an atomic load from the space is not refused (open)
+# atomic-load-aborts: an atomic load from the space ended the program
 
-**Found by.** A model, in its check of C++ and Python at release 0.4.0.
+**Found by.** A model, in a check of the C++ and Python connectors of 0.4.0.
 
-**How it shows.** A plain section that loads a `std::atomic` in the space, or passes a string there to `strcasecmp`, ends the program. It should throw `Invalid`.
+**How it showed.** The reference says that such an operation throws `Invalid`. A load aborted the process instead, with no place. So did `strcasecmp`, `wcscmp` and a gather, if they were given the space.
 
-**Cause.** The hooks before an atomic load and before an unseen read do not ask whether the address is shared.
+**Cause.** What only reads needs no undoing, so it ran unchecked, and faulted on the space's reserved addresses.
 
-**Why it is open.** No fix has been tried yet. One to try: refuse a shared address in both.
+**Fix.** An atomic load checks its address. For the rest, the runtime remembers whether the last code that it let run without the pass only reads. Such code holds no lock and has no effect, so the handler of the fault ends the try, and the section throws `Invalid` with its place.
+Passing each call's pointers to the runtime would have missed those that a gather computes, and those that a function follows. A fault in a `HOLDFAST_PURE` function still stops the program, since that may be half done.
+
+**Test.** `what_cannot_be_undone_throws_with_its_place`, in [surroundings.cpp](../../crates/ffi/tests/programs/cpp/containers/surroundings.cpp).

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: Looking up a C++ struct whose field makes a collection by default, as `jobs = jobs.create()` does, leaks that collection. In a read-only section it fails, and in a call it ends the program.
-workaround: Make the collection in a function, and not in a default value.
-tests: [`lookup-runs-initialisers`](../../testing/cases/cases/lookup-runs-initialisers.py)
+status: fixed
 ---
-# lookup-runs-initialisers: a C++ lookup runs its value's default initialisers (open)
+# lookup-runs-initialisers: each lookup of a struct created a queue
 
-**Found by.** A model, in its check of Holdfast as a solver team would use it at release 0.4.0.
+**Found by.** A model that used 0.4.0 from its documents alone.
 
-**How it shows.** Looking up a C++ struct whose field makes a collection by default, as `jobs = jobs.create()` does, leaks that collection. In a read-only section it fails, and in a call it ends the program.
+**How it showed.** A `Map`'s value had the guides' `Queue<long> jobs = jobs.create();`. A hundred `get`s left 100 KiB allocated for good. In a read-only section they threw, and `call_pop` ended the program.
 
-**Cause.** `MapBase::call` declares a value of the type as its buffer.
+**Cause.** C++'s `get`, `remove`, `pop`, `peek`, `claim`, their calls and every listing made their buffer as a `T`, which runs its fields' default values.
 
-**Why it is open.** No fix has been tried yet. One to try: use raw room, as `Section::load` does.
+**Fix.** They use raw room for a `T`, as `Section::load` does. So the type needs no default constructor either. Rust and Python have no such values.
+
+**Test.** `a_lookup_runs_no_default_value_of_a_field`, in [collections.cpp](../../crates/ffi/tests/programs/cpp/containers/collections.cpp).

@@ -1,16 +1,14 @@
 ---
-status: open
-kind: crashes
-summary: Plain sections on several threads that print with `std::setw` can end the program.
-workaround: Format into a local stream.
-tests: [`setw-ends-section`](../../testing/cases/cases/setw-ends-section.py)
+status: fixed
 ---
-# setw-ends-section: a stream's width is read twice (open)
+# setw-ends-section: threads that printed with `std::setw` got `length_error`
 
-**Found by.** A model, in its check of Holdfast as a solver team would use it at release 0.4.0.
+**Found by.** A model that used 0.4.0 from its documents alone.
 
-**How it shows.** Plain sections on several threads that print with `std::setw` can end the program.
+**How it showed.** Eight threads printed tables on `std::cout` in their sections, and one threw `std::length_error`, in 15 runs of 15.
 
-**Cause.** `insert_bytes` reads the width twice, and another thread zeroes it in between.
+**Cause.** The stand-in for printing text read the stream's width twice. Another thread zeroed it in between, so the padding was negative.
 
-**Why it is open.** No fix has been tried yet. One to try: read it once.
+**Fix.** It reads the width once. A long number was spelt twice in the same way, once for its length, and is now spelt until the two agree.
+
+**Test.** `threads_may_share_the_width_of_a_standard_stream`, in [surroundings.cpp](../../crates/ffi/tests/programs/cpp/containers/surroundings.cpp).

@@ -1,16 +1,21 @@
 ---
-status: open
-kind: crashes
-summary: A plain section that makes many small local blocks takes about forty times their memory. A copy of 100,000 shipments takes 1,920 MiB, against 50 outside a section.
-workaround: Reserve local containers first, or copy in parts.
-tests: [`small-blocks-swell-section`](../../testing/cases/cases/small-blocks-swell-section.py)
+status: fixed
 ---
-# small-blocks-swell-section: a record for each page, between the program's blocks (open)
+# small-blocks-swell-section: a section took 10 KB for each small local block
 
-**Found by.** A model, in its check of Holdfast as a solver team would use it at release 0.4.0.
+**Found by.** A model that used 0.4.0 from its documents alone.
 
-**How it shows.** A plain section that makes many small local blocks takes about forty times their memory. A copy of 100,000 shipments takes 1,920 MiB, against 50 outside a section.
+**How it showed.** Returning a copy of a plan of 100,000 shipments took 1,920 MiB, against 50 outside a section. And 80,000 ranges of an ordered map in one section took 786 MiB.
 
-**Cause.** `WrittenPages::add` takes its record of 9.7 KB from the program's own heap. The next small block then lies on a new page, which needs a new record.
+**Cause.** The record of each written page, 9.7 KB, came from the program's own heap. So the program's next block lay behind it, on a new page, which needed a new record. And each range kept its buffers until the try ended.
 
-**Why it is open.** No fix has been tried yet. One to try: take the records from slabs of their own.
+**Fix.** Records come in slabs that double up to 128 of them, so a small section takes no more than before. A try has one buffer for all its listings.
+
+The peak memory of the process, in one run each:
+
+| shipments | copy in a section | outside | index in a section | outside |
+|---|---|---|---|---|
+| 100,000 | 121 MiB | 51 | 86 | 44 |
+| 1,000,000 | 992 MiB | 381 | 684 | 304 |
+
+**Test.** `a_sections_memory_goes_with_what_it_keeps`, in [surroundings.cpp](../../crates/ffi/tests/programs/cpp/containers/surroundings.cpp).

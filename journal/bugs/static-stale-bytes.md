@@ -1,16 +1,16 @@
 ---
-status: open
-kind: crashes
-summary: The initialiser of a static with unused bytes can end the program, if a plain section first reaches it.
-workaround: Reach the static before any section, or zero it first.
-tests: [`static-stale-bytes`](../../testing/cases/cases/static-stale-bytes.py)
+status: fixed
 ---
-# static-stale-bytes: unused bytes of a static pass for pointers (open)
+# static-stale-bytes: a static's unused bytes ended the program
 
-**Found by.** A model, in its check of C++ and Python at release 0.4.0.
+**Found by.** A model, in a check of the C++ and Python connectors of 0.4.0.
 
-**How it shows.** The initialiser of a static with unused bytes can end the program, if a plain section first reaches it.
+**How it showed.** A section used a local vector, and then first reached a static struct with a partly filled array and empty optionals. The process stopped: the initialiser had "kept memory that its section may undo".
 
-**Cause.** `check_write_for_good` takes any copied word that leads into a block of the try for a kept pointer.
+**Cause.** The runtime took any word that an initialiser copied for a pointer, if it led into a block of the try's, even a freed one. Unused bytes on the stack are full of such words.
 
-**Why it is open.** No fix has been tried yet. One to try: judge only the words that the type says are pointers.
+**Fix.** Only the words that the type says are pointers count, and only blocks that are not freed, as for [stores to the space](typed-pointer-slips.md).
+
+**Cost.** An initialiser that gets the section's block from a `HOLDFAST_PURE` function, and keeps it as a number, is no longer noticed. Every other way to that block is still stopped when it is read.
+
+**Test.** `a_statics_unused_bytes_keep_no_block`, in [surroundings.cpp](../../crates/ffi/tests/programs/cpp/containers/surroundings.cpp).

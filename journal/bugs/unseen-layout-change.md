@@ -1,7 +1,7 @@
 ---
 status: limit
 kind: unseen-code
-summary: A root opens although the code of a comparison or a hash has changed, or a field that `HOLDFAST_FIELDS` omits, or an enumerator outside -16 to 255 that is no power of two. [C++ does not show those](../../docs/guides/changing-types.md#what-is-checked).
+summary: A root opens although a field that `HOLDFAST_FIELDS` omits has changed, or the scope of a comparison, or an enumerator outside -16 to 255 that is no power of two. [C++ does not show those](../../docs/guides/changing-types.md#what-is-checked).
 workaround: List every field, and give such a type a new `holdfast_tag` when you change it.
 tests: [`every_change_that_cpp_shows_is_refused_whichever_compiler_stored_the_root`](../../crates/ffi/tests/suite/layouts.rs)
 ---
@@ -34,7 +34,7 @@ Each layout is examined once for each attachment. The tests are `a_root_refuses_
 ## Limit: what else the language does not show
 | change | why it passes |
 |---|---|
-| New code in a comparison or a hash | Its type is the same, and machine code differs between harmless builds. Checking the stored order would read the whole container at each opening. |
+| New code in a comparison or a hash | Its type is the same, and machine code differs between harmless builds. A container [checks a sample of its keys](edited-order-misses.md) instead. |
 | A comparison moves to an enclosing class whose name has no capital | Neither printed nor mangled names tell a class from a namespace, and a migration keeps its old types in a namespace. |
 | Fields that `HOLDFAST_FIELDS` omits | The list exists because the compiler shows none. A gap is no proof of one, since `alignas` and a table of virtual functions leave gaps too. |
 | An enumerator outside -16 to 255 that is no power of two | C++ cannot list them, so each value has to be tried by itself, when compiling. The 55 powers of two were added for flags (`marks.cpp`). |

@@ -30,6 +30,6 @@ What the section printed still appears. Dropping it would be more uniform, but w
 | A stream's locale, and printing | Skipped. |
 | `~bad_cast` and its kin | We took them for empty, and called them as they were. They set the virtual table, which the test found with GCC at `-O0`. They now have a stand-in that does nothing. |
 
-**Cost.** Outer variables revert with no error, and an outer section can no longer go on after an inner one's half-done writes. Both have an upgrade step. A pure call costs one more call, and a container's move or destruction one fewer; neither was timed.
+**Cost.** Outer variables revert, at first with no error and now [only on request](reverting-on-request.md), and an outer section can no longer go on after an inner one's half-done writes. Both have an upgrade step. A pure call costs one more call, and a container's move or destruction one fewer; neither was timed.
 
 **Test.** `plain::exceptions`. Its model runs 800 random sections, half with forced restarts, and failed on the old runtime at its seventh.

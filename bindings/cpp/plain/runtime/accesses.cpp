@@ -48,7 +48,7 @@ __attribute__((always_inline)) inline void store(void *to, Word value) {
 
 __attribute__((noinline)) void store_pointer_slowly(void *to, const void *pointer) noexcept {
   store(to, pointer);
-  if (Block::current().is_bound_for_space(to)) Block::current().after_pointer_write(to, &pointer);
+  if (Block::current().minds_pointers_at(to)) Block::current().after_pointer_write(to, &pointer);
 }
 
 __attribute__((always_inline)) inline void copy(void *to, const void *from, std::size_t len) {
@@ -91,6 +91,7 @@ class BitField {
 };
 
 constexpr char advice[] = "; move it out of the section, or into a HOLDFAST_PURE function";
+constexpr char not_on_the_space[] = " cannot be used on the space; in a section, ordinary reads and writes are atomic";
 
 }  // namespace
 
@@ -144,7 +145,7 @@ static bool copy_typed(void *to, const void *from, std::size_t len) {
     return !is_shared(from);
   }
   holdfast_plain_copy(to, from, len);
-  return !Block::is_quick() && Block::current().is_bound_for_space(to);
+  return !Block::is_quick() && Block::current().minds_pointers_at(to);
 }
 
 void holdfast_plain_copy_pointers(void *to, const void *from, std::size_t len, const void *rows, std::size_t row_count) noexcept {
@@ -175,12 +176,19 @@ void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
   if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
 }
 
-void holdfast_plain_before_pure() noexcept { Block::current().before_pure(); }
+void holdfast_plain_before_pure() noexcept {
+  Block::current().before_unseen_code(false);
+  Block::current().before_pure();
+}
 
-void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept { Block::current().before_local_read(at, len); }
+void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept {
+  if (is_shared(at)) refuse({"an atomic read", not_on_the_space});
+  Block::current().before_local_read(at, len);
+}
 
 void holdfast_plain_before_unseen_read(const char *what) noexcept {
   Block::decline_if_executing();
+  Block::current().before_unseen_code(true);
   if (Block::current().is_for_good()) Block::current().before_unseen_reads(what);
 }
 
@@ -197,7 +205,7 @@ void holdfast_plain_refuse(const char *what) noexcept { refuse({"a section canno
 
 void holdfast_plain_require_private(const void *at, const char *what) noexcept {
   Block &block = Block::current();
-  if (is_shared(at)) refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
+  if (is_shared(at)) refuse({what, not_on_the_space});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
   block.before_unlogged_write(at);
   if (!block.is_private(at)) refuse({"a section cannot undo ", what, " to memory that is older than it", advice});

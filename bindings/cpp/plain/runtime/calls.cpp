@@ -246,6 +246,7 @@ void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noe
   if (!twin && (twin = readers.find(function))) only_reads = true;
   if (!twin) twin = resolve(function, name, only_reads);
   if (twin != function) return twin;
+  Block::current().before_unseen_code(only_reads);
   if (!only_reads) {
     if (Block::current().is_dry_run() && !is_called_as_it_is(function, name)) Block::current().before_pure();
     return twin;

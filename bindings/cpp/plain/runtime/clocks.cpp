@@ -14,9 +14,6 @@
 namespace holdfast::plain {
 namespace {
 
-thread_local std::tm last_parts;
-thread_local char last_text[26];
-
 // An executor has its own machine's clocks and time zone, so it sends the call back to its caller.
 template <auto function, class... Arguments>
 HOLDFAST_PURE auto in_own_process(Arguments... arguments) {
@@ -68,11 +65,11 @@ std::tm *split_time(const std::time_t *time, std::tm *into) {
 
 // The C library has one result for all threads, which no restart could put back.
 template <auto split>
-std::tm *split_time_in_place(const std::time_t *time) { return split_time<split>(time, &last_parts); }
+std::tm *split_time_in_place(const std::time_t *time) { return split_time<split>(time, &last_time.parts); }
 
 char *spell_parts(const std::tm *parts, char *into) {
   const std::tm copy = *parts;
-  char text[sizeof last_text];
+  char text[sizeof last_time.text];
   return in_own_process<asctime_r>(&copy, &text[0]) ? std::strcpy(into, text) : nullptr;
 }
 
@@ -87,7 +84,7 @@ std::tm *split_local_time(const std::time_t *time) {
   return split_time_in_place<localtime_r>(time);
 }
 
-char *spell_parts_in_place(const std::tm *parts) { return parts ? spell_parts(parts, last_text) : nullptr; }
+char *spell_parts_in_place(const std::tm *parts) { return parts ? spell_parts(parts, last_time.text) : nullptr; }
 char *spell_time_in_place(const std::time_t *time) { return spell_parts_in_place(split_local_time(time)); }
 
 template <auto join>

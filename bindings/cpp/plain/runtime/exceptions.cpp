@@ -2,12 +2,16 @@
 //
 // A section cannot drop a part of its writes, and local memory must agree with the space: an element that has left a local queue for a
 // shared one would otherwise be in neither. So an exception that follows a change to the space undoes the whole try, but for itself.
+// No exception does that in ordinary C++, so it is refused where the program could tell the difference and has not asked for it.
 #include "exceptions.hpp"
 
+#include <algorithm>
+#include <memory>
 #include <string>
 
 #include "block.hpp"
 #include "calls.hpp"
+#include "output.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -15,6 +19,33 @@ namespace {
 // The most that an atomic operation or an intrinsic writes.
 constexpr std::size_t longest_unlogged_write = 64;
 constexpr char owns_older_memory[] = "frees or changes memory that is older than the section, or that it shares with an outer variable";
+
+// The library's errors undo everything, and so does the end of a fiber.
+bool is_failure(const std::exception_ptr &thrown) try {
+  std::rethrow_exception(thrown);
+} catch (const Error &) {
+  return true;
+} catch (const std::bad_alloc &) {
+  return true;
+} catch (...) {
+  return holdfast::detail::is_destroying_fiber();
+}
+
+// Its type, and the message of a standard one.
+std::string describe(const std::exception_ptr &thrown) {
+  const char *const mangled = header_of(object_of(thrown)).type->name();
+  const std::unique_ptr<char, void (*)(void *)> name(abi::__cxa_demangle(mangled, nullptr, nullptr, nullptr), std::free);
+  const std::string type = name ? name.get() : mangled;
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const std::logic_error &error) {
+    return type + " (" + error.std::logic_error::what() + ")";
+  } catch (const std::runtime_error &error) {
+    return type + " (" + error.std::runtime_error::what() + ")";
+  } catch (...) {
+    return type;
+  }
+}
 
 }  // namespace
 
@@ -110,6 +141,31 @@ bool Block::rescue_blocks(void *exception, OwnVector<Bytes> owned) {
   // An outer variable that shares a block with what is thrown by pointer is about to revert.
   for (const Bytes &block : is_pointer ? log_.dependants(owned, UndoLog::Shared::included) : dependants) rescued_.add(block.start, block.len);
   return true;
+}
+
+void Block::refuse_silent_undoing() {
+  if (is_executing()) return;
+  bool is_meant = true;
+  with_memory([&] { is_meant = may_revert_variables_ || !log_.would_revert_variable(is_pending_output) || is_failure(*thrown_); });
+  const auto refuse_it = [&](const char *why) {
+    with_memory([&] { throw Invalid("a section threw " + describe(*thrown_) + " after changing the space, so all of it is undone. " + why); });
+  };
+  if (!is_meant) {
+    refuse_it("That has reverted variables outside the section, as no exception does elsewhere. Throw before the first change to the "
+              "space, or change those variables outside the section. If they should revert, call plain::undo_on_throw() before the throw");
+  }
+  for (const auto &[at, pointer] : thrown_pointers_) {
+    if (!rescued_.covers(at, sizeof(void *)) || std::memcmp(at, &pointer.value, sizeof(void *)) != 0 || !is_present(at, pointer.row)) continue;
+    if (is_undone(pointer.value)) refuse_it("But the exception has a pointer or a reference to something that the section has made or changed. Give it a copy");
+  }
+}
+
+// An older object in the space does not count: whoever follows a pointer to it needs a new section, and expects any value.
+bool Block::is_undone(const void *at) {
+  if (is_shared(at)) return std::any_of(new_blocks_.begin(), new_blocks_.end(), [=](const Bytes &block) { return block.hold(at, 1); });
+  bool is_undone = false;
+  with_memory([&] { is_undone = !rescued_.overlaps(at, 1) && !log_.was_freed(at) && log_.was_changed(at, 1); });
+  return is_undone;
 }
 
 void Block::end_dry_run() {

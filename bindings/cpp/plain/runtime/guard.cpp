@@ -30,11 +30,14 @@ void on_fault(int signal, siginfo_t *fault, void *context) {
     char where[] = "0x000000000000";
     hf_addr rest = address(fault->si_addr);
     for (char *digit = where + sizeof where - 2; *digit != 'x'; --digit, rest /= 16) *digit = "0123456789abcdef"[rest % 16];
-    // An executor's thread leaves this handler by a jump, which would keep the signal blocked.
+    // A section may leave this handler by a jump, which would keep the signal blocked.
     sigset_t faults;
     sigemptyset(&faults);
     sigaddset(&faults, signal);
     pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+    if (Block::is_in_unseen_read()) {
+      refuse({"a section read the space by a function or an instruction that is not instrumented; give that a local copy"});
+    }
     stop_section({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
   }
   if (earlier_handler.sa_flags & SA_SIGINFO) return earlier_handler.sa_sigaction(signal, fault, context);
@@ -74,11 +77,15 @@ Bytes constants_around(const void *at, std::size_t len) {
 }
 
 // See module.hpp for why these are external.
-std::atomic<std::uint64_t> reserved_bytes{holdfast::detail::largest_space_bytes};
+std::atomic<std::uint64_t> reserved_bytes{0};
 std::once_flag space_is_guarded;
 
 bool has_grown_over(std::uint64_t offset) {
   const std::uint64_t bytes = holdfast::detail::holdfast_space_addresses();
+  // Until `use`, the process may have memory of its own there. Any other address is the space's, and a section then says what to call.
+  if (reserved_bytes == 0 && bytes == holdfast::detail::largest_space_bytes) {
+    return !holdfast::detail::is_mapped((HF_SPACE_BASE + offset) & -std::uint64_t(getpagesize()));
+  }
   if (offset < bytes) reserved_bytes.store(bytes, std::memory_order_relaxed);
   return offset < bytes;
 }

@@ -56,6 +56,10 @@ void holdfast_plain_before_following_ptr() { throw Invalid(HOLDFAST_PTR_ADVICE);
 // Only an operation calls this, and that is no twin.
 void *holdfast_plain_scratch(std::size_t len) noexcept { return Block::current().scratch(len); }
 
+void holdfast_plain_undo_on_throw() noexcept {}
+bool holdfast_plain_has_mark(const std::uintptr_t *, std::size_t, std::uintptr_t) noexcept { stop_outside(); }
+void holdfast_plain_add_mark(std::uintptr_t *, std::size_t, std::uintptr_t) noexcept { stop_outside(); }
+
 void holdfast_plain_deallocate(void *block) noexcept {
   if (block) stop_outside();
 }
@@ -87,6 +91,24 @@ static void after_destruction(const void *element, std::size_t len) { Block::cur
 static void before_following_ptr() {}
 static bool is_in_space(const void *at) { return is_shared(at); }
 static void reject(const char *why) { Block::current().reject(why); }
+
+static void undo_on_throw() { Block::current().undo_on_throw(); }
+
+// The marks fill their array from its start.
+static bool has_mark(const std::uintptr_t *marks, std::size_t capacity, std::uintptr_t mark) {
+  for (std::size_t nth = 0; nth < capacity && !__atomic_load_n(&marks[capacity - 1], __ATOMIC_RELAXED); ++nth) {
+    const std::uintptr_t known = __atomic_load_n(&marks[nth], __ATOMIC_RELAXED);
+    if (known == 0 || known == mark) return known == mark;
+  }
+  return true;
+}
+
+static void add_mark(std::uintptr_t *marks, std::size_t capacity, std::uintptr_t mark) {
+  for (std::size_t nth = 0; nth < capacity; ++nth) {
+    const std::uintptr_t known = __sync_val_compare_and_swap(&marks[nth], 0, mark);
+    if (known == 0 || known == mark) return;
+  }
+}
 
 static void *watch(void *outgoing, std::size_t len) {
   Block::current().watch({outgoing, len});
@@ -127,6 +149,9 @@ StandIns interface_stand_ins() {
       {"holdfast_plain_reject", inside::reject},
       {"holdfast_plain_operate", inside::operate},
       {"holdfast_plain_watch", inside::watch},
+      {"holdfast_plain_undo_on_throw", inside::undo_on_throw},
+      {"holdfast_plain_has_mark", inside::has_mark},
+      {"holdfast_plain_add_mark", inside::add_mark},
   };
 }
 

@@ -52,7 +52,16 @@ int compare_bounded(const unsigned char *left, const unsigned char *right, size_
 
 size_t text_length(const char *text) { return bounded_length(text, SIZE_MAX); }
 int compare_texts(const unsigned char *left, const unsigned char *right) { return compare_bounded(left, right, SIZE_MAX); }
-const char *find_letter(const char *text, int letter) { return find_byte(text, letter, text_length(text) + 1); }
+
+const char *find_letter_or_end(const char *text, int letter) {
+  while (*text && *text != static_cast<char>(letter)) ++text;
+  return text;
+}
+
+const char *find_letter(const char *text, int letter) {
+  text = find_letter_or_end(text, letter);
+  return *text == static_cast<char>(letter) ? text : nullptr;
+}
 
 const char *find_last_byte(const char *bytes, int byte, size_t len) {
   while (len-- > 0) {
@@ -146,11 +155,6 @@ char *split_off(char **rest, const char *separators) {
   *rest = *end ? end + 1 : nullptr;
   if (*end) *end = 0;
   return token;
-}
-
-const char *find_letter_or_end(const char *text, int letter) {
-  const char *const found = find_letter(text, letter);
-  return found ? found : text + text_length(text);
 }
 
 const char *find_byte_unbounded(const char *bytes, int byte) { return find_byte(bytes, byte, SIZE_MAX); }

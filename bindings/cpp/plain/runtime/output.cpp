@@ -1,5 +1,6 @@
 #include "output.hpp"
 
+#include <algorithm>
 #include <iostream>
 #include <tuple>
 #include <utility>
@@ -109,6 +110,15 @@ bool is_standard_error(const Sink &sink) { return sink.file == stderr || sink.st
 }  // namespace
 
 bool has_pending_output() { return pending; }
+
+bool is_pending_output(const void *at) {
+  const auto has_it = [=](const Piece &piece) {
+    const char *const position = position_in(piece.sink);
+    const Bytes letters{piece.position, piece.position < position ? std::size_t(position - piece.position) : 0};
+    return Bytes{&position_in(piece.sink), sizeof position}.hold(at, 1) || letters.hold(at, 1);
+  };
+  return pending && std::any_of(pending->begin(), pending->end(), has_it);
+}
 
 void spare_output(const Block &block) noexcept try {
   if (!pending) return;

@@ -20,6 +20,8 @@ struct Sink {
 // `text` is in local memory. A static variable's initialiser prints at once, and gets false if that fails.
 bool print_later(Sink sink, std::string_view text, bool flushes);
 bool has_pending_output();
+// Whether it is a file's place in its buffer, or a letter that the try has stored there. Those are printed, and not lost.
+bool is_pending_output(const void *at);
 // For a try that is about to be undone by its own exception: what it has printed appears all the same, as that of any that throws.
 void spare_output(const Block &block) noexcept;
 // For a try that is about to stop the program: what it has printed to the standard error may say why.

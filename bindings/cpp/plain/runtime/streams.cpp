@@ -486,8 +486,10 @@ struct Sentry {
 static_assert(sizeof(Sentry) == sizeof(ostream::sentry));
 
 ostream &insert_bytes(ostream &stream, const char *bytes, std::streamsize len) {
-  if (stream.width() <= len) return emit_field(stream, string_view(bytes, len));
-  OwnString padded(stream.width() - len, uninstrumented([&] { return Ios::fill_of(stream); }));
+  // Read once, since threads that share `cout` change it at any time.
+  const std::streamsize width = stream.width();
+  if (width <= len) return emit_field(stream, string_view(bytes, len));
+  OwnString padded(width - len, uninstrumented([&] { return Ios::fill_of(stream); }));
   padded.insert((stream.flags() & ios::adjustfield) == ios::left ? 0 : padded.size(), bytes, len);
   return emit_field(stream, padded);
 }
@@ -538,7 +540,8 @@ ostream &insert_number(ostream &stream, Number number) {
   const size_t len = spell(short_text, sizeof short_text, stream, number);
   if (len <= sizeof short_text) return emit_field(stream, {short_text, len});
   OwnString long_text(len, 0);
-  spell(long_text.data(), len, stream, number);
+  // Another thread may have changed the format meanwhile.
+  for (size_t needed; (needed = spell(long_text.data(), long_text.size(), stream, number)) != long_text.size();) long_text.resize(needed);
   return emit_field(stream, long_text);
 }
 

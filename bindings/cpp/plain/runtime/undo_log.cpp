@@ -16,7 +16,7 @@ template <class... Objects>
 bool is_in(const void *at, std::size_t len, const Objects &...objects) { return (Bytes{&objects, sizeof objects}.hold(at, len) || ...); }
 
 // The C library sets these by the way, and they mean something only just after the call.
-bool is_side_result(const void *at, std::size_t len) { return is_in(at, len, errno, signgam); }
+bool is_side_result(const void *at, std::size_t len) { return is_in(at, len, errno, signgam, last_time); }
 // Threads may share these without a lock, at the price of each other's formats.
 bool is_in_standard_stream(const void *at, std::size_t len) { return is_in(at, len, std::cout, std::cerr, std::clog); }
 
@@ -236,6 +236,10 @@ bool UndoLog::changed_older_memory() {
   return written_.any_written([this](const void *at, std::size_t len) {
     return !is_side_result(at, len) && (!was_allocated(at, len) || !allocated_.covers(at, len));
   });
+}
+
+bool UndoLog::would_revert_variable(bool (*is_exempt)(const void *)) {
+  return written_.any_changed([&](const void *at) { return !was_allocated(at, 1) && !is_side_result(at, 1) && !is_in_standard_stream(at, 1) && !is_exempt(at); });
 }
 
 void UndoLog::spare(const Ranges &blocks) noexcept {

@@ -13,6 +13,10 @@ void WrittenPages::each_page(const void *at, std::size_t len, Visit visit) const
   }
 }
 
+void WrittenPages::add(hf_addr page, bool is_private) {
+  table_.add(page, is_private ? nullptr : &pages_.emplace_back(*slabs_.make(page)).get());
+}
+
 void WrittenPages::note(const void *to, const void *from, std::size_t len) noexcept {
   each_page(to, len, [from](Page *page, std::size_t offset, std::size_t end, std::size_t done) {
     if (!page) return;
@@ -38,7 +42,9 @@ void WrittenPages::forget(const void *at, std::size_t len) noexcept {
 }
 
 void WrittenPages::drop_unwritten() noexcept {
-  pages_.remove_if([](const Page &page) { return !page.saved.has_any(0, HF_PAGE_SIZE); });
+  const auto unwritten = std::partition(pages_.begin(), pages_.end(), [](const Page &page) { return page.saved.has_any(0, HF_PAGE_SIZE); });
+  std::for_each(unwritten, pages_.end(), [this](Page &page) { slabs_.give_back(&page); });
+  pages_.erase(unwritten, pages_.end());
   table_.clear_in_place();
   for (Page &page : pages_) table_.add(address(page.start), &page);
 }
@@ -52,6 +58,7 @@ void WrittenPages::put_back() const {
 void WrittenPages::clear() {
   table_.clear();
   pages_.clear();
+  slabs_.clear();
 }
 
 void WrittenPages::Page::compare(std::size_t from, std::size_t end) {

@@ -6,11 +6,12 @@
 
 #include <cstddef>
 #include <cstring>
-#include <forward_list>
+#include <functional>
 
 #include "guard.hpp"
 #include "own_heap.hpp"
 #include "pages.hpp"
+#include "slabs.hpp"
 
 namespace holdfast::plain {
 
@@ -18,7 +19,7 @@ class WrittenPages {
  public:
   bool has(hf_addr page) const { return table_.find(page); }
   // A private page vanishes with a failed try, so nothing is kept of it.
-  void add(hf_addr page, bool is_private) { table_.add(page, is_private ? nullptr : &pages_.emplace_front(page)); }
+  void add(hf_addr page, bool is_private);
 
   // Call before copying `from` there, once its pages are added. `from` is null if the new bytes are not known.
   void note(const void *to, const void *from, std::size_t len) noexcept;
@@ -53,6 +54,17 @@ class WrittenPages {
     return holds;
   }
 
+  // The same for the address of any byte that an undoing would change.
+  template <class Test>
+  bool any_changed(Test test) const {
+    for (const Page &page : pages_) {
+      for (std::size_t offset = 0; (offset = page.saved.first(true, offset, HF_PAGE_SIZE)) < HF_PAGE_SIZE; ++offset) {
+        if (page.first[offset] != page.start[offset] && test(page.start + offset)) return true;
+      }
+    }
+    return false;
+  }
+
   // Visits the address and the first value of each aligned word that now has another.
   template <class Visit>
   void each_changed_word(Visit visit) const {
@@ -81,7 +93,7 @@ class WrittenPages {
   // For memory that is about to be released. Call the second after the first: it drops the private pages too.
   void forget(const void *at, std::size_t len) noexcept;
   void drop_unwritten() noexcept;
-  std::size_t page_count() const { return std::distance(pages_.begin(), pages_.end()); }
+  std::size_t page_count() const { return pages_.size(); }
 
   // Gives each byte its first value.
   void put_back() const;
@@ -104,7 +116,8 @@ class WrittenPages {
   template <class Visit>
   void each_page(const void *at, std::size_t len, Visit visit) const;
 
-  std::forward_list<Page, OwnHeap<Page>> pages_;
+  Slabs<Page> slabs_;
+  OwnVector<std::reference_wrapper<Page>> pages_;
   holdfast::detail::PageTable<Page *> table_;
 };
 

@@ -42,6 +42,11 @@ fn algorithms_and_assignments_do_what_they_do_on_standard_containers() {
 }
 
 #[test]
+fn a_map_refuses_a_comparison_or_hash_whose_code_has_changed() {
+    run_in_each_build("edited_order");
+}
+
+#[test]
 fn inner_sections_and_exceptions_keep_each_block_with_one_owner() {
     run_in_each_build("nesting");
 }
@@ -89,6 +94,13 @@ fn what_a_committed_section_printed_outlasts_its_process() {
 fn a_debug_build_refuses_a_step_into_the_next_block() {
     known_issue("checking-mode-misses", "!has_overrun", || {
         run_limit("a_debug_build_refuses_a_step_into_the_next_block")
+    });
+}
+
+#[test]
+fn an_edit_of_a_comparison_that_concerns_few_keys_is_refused() {
+    known_issue("edited-order-misses", "has_missed", || {
+        run_limit("an_edit_of_a_comparison_that_concerns_few_keys_is_refused")
     });
 }
 

@@ -117,6 +117,7 @@ static void transfers_through_failovers() {
       // A declined transfer is skipped. An overdraft undoes the one before it too, in the books as well.
       while (!is_closing) try {
         plain::atomically([&, seed = dice() / 2] {
+          plain::undo_on_throw();
           std::minstd_rand lots(seed);
           for (int turn = 0; turn < 2; ++turn) try {
             Account *const from = accounts[lots() % accounts.size()], *const to = accounts[lots() % accounts.size()];

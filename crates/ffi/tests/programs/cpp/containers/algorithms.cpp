@@ -140,7 +140,7 @@ static void what_outlives_its_section_owns_local_memory() {
   atomically([&] { shared->emplace_back(1), shared->emplace_back(2); });
   std::unique_ptr<Truck<Ours>> taken;
   const auto take = [&] { taken.reset(new (std::nothrow) Truck<Ours>(std::move(shared->back()))), taken->aim(); };
-  THROWS(int, atomically([&] { take(), throw 1; }));
+  THROWS(int, atomically([&] { plain::undo_on_throw(), take(), throw 1; }));
   CHECK(!taken);
   restarted(take);
   CHECK(taken->route.back() == 2 && *taken->bids.begin() == 3);

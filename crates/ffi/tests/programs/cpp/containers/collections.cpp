@@ -1,5 +1,6 @@
 // Map and Queue in sections with plain pointers.
 #include <holdfast/collections.hpp>
+#include <holdfast/sync.hpp>
 #include <thread>
 
 #include "common.hpp"
@@ -128,5 +129,40 @@ static void what_could_go_wrong_silently_is_refused() {
   CHECK(atomically([&] { return book->by_name.entries().empty() && !book->waiting.peek() && !book->done.peek() && book->count == 0; }));
 }
 
+struct Depot {
+  holdfast::Queue<long> jobs = jobs.create();
+  long trucks = 0;
+};
+
+static void a_lookup_runs_no_default_value_of_a_field() {
+  plain::use(ours());
+  const auto depots = atomically([] { return holdfast::Map<long, Depot>::create(); });
+  const auto idle = atomically([] { return holdfast::Queue<Depot>::create(); });
+  const Depot depot{holdfast::Queue<long>(), 7};
+  const auto row = ours().run([](holdfast::Section &section) { return holdfast::Array<Depot>::create(section, 1); });
+  atomically([&] {
+    depots.insert(1, depot);
+    for (int nth = 0; nth < 5; ++nth) idle.push(1, depot);
+  });
+  // Here a default value could create nothing, and would throw or end the program.
+  CHECK(atomically([&] { return depots.get(1)->trucks + depots.entries()[0].second.trucks + idle.peek()->second.trucks; }, holdfast::Mode::read_only) == 21);
+  CHECK(idle.call_pop(ours())->second.trucks + idle.call_claim(ours())->value.trucks == 14);
+  CHECK(ours().run([&](holdfast::Section &in) { return idle.pop(in)->second.trucks + idle.claim(in)->value.trucks + row.get(in, 0).trucks; }) == 14);
+}
+
+struct Desk {
+  holdfast::Claim<std::uint64_t> job;
+  holdfast::Lock::Token token;
+  holdfast::Barrier::Member member;
+  HOLDFAST_FIELDS(Desk, job, token, member);
+};
+
+// In C++17 too.
+static void a_root_may_hold_a_claim_a_token_and_a_member() {
+  plain::use(ours());
+  CHECK(plain::root_or_create<Desk>("desk") == plain::root_or_create<Desk>("desk"));
+}
+
 MAIN(CASE(they_commit_and_restart_with_the_section), CASE(threads_wait_and_call), CASE(a_claimed_job_is_completed_once),
-     CASE(a_time_limit_that_is_past_is_still_a_limit), CASE(what_could_go_wrong_silently_is_refused))
+     CASE(a_time_limit_that_is_past_is_still_a_limit), CASE(what_could_go_wrong_silently_is_refused), CASE(a_lookup_runs_no_default_value_of_a_field),
+     CASE(a_root_may_hold_a_claim_a_token_and_a_member))

@@ -69,5 +69,25 @@ static void a_debug_build_refuses_a_step_into_the_next_block() {
   CHECK(!has_overrun);
 }
 
-MAIN(CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
+// Two types that differ only in their order stand for two builds.
+template <bool is_edited>
+struct Stop {
+  int id;
+  int rank() const { return is_edited && id == 501 ? -1 : id; }
+  bool operator<(const Stop &other) const { return rank() < other.rank(); }
+};
+
+static void an_edit_of_a_comparison_that_concerns_few_keys_is_refused() {
+  const Shared<holdfast::set<Stop<false>>> stops;
+  plain::load([&] {
+    for (int id = 0; id < 1000; ++id) stops->insert({id});
+  });
+  const auto *const edited = reinterpret_cast<holdfast::set<Stop<true>> *>(&*stops);
+  bool has_missed = false;
+  is_refused("comparison or hash", [&] { has_missed = edited->count({501}) == 0; });
+  CHECK(!has_missed);
+}
+
+MAIN(CASE(an_edit_of_a_comparison_that_concerns_few_keys_is_refused),
+     CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
      CASE(a_debug_build_refuses_a_step_into_the_next_block), CASE(what_a_committed_section_printed_outlasts_its_process))

@@ -39,7 +39,7 @@ struct Depot {
 
 template <class Body>
 static void declined(Body body) {
-  THROWS(int, atomically([&] { body(), throw 1; }));
+  THROWS(int, atomically([&] { plain::undo_on_throw(), body(), throw 1; }));
 }
 
 constexpr char not_alone[] = "cannot be undone alone";
@@ -47,11 +47,11 @@ constexpr char not_alone[] = "cannot be undone alone";
 // Throws after `change`, in each way that sections nest. None may leave a trace.
 template <class Change, class IsWhole>
 static void check_undone(Change change, IsWhole is_whole) {
-  THROWS(int, restarted([&] { change(), throw 1; }));
+  THROWS(int, restarted([&] { plain::undo_on_throw(), change(), throw 1; }));
   CHECK(is_whole());
   declined([&] { atomically(change); });
   CHECK(is_whole());
-  THROWS(int, atomically([&] { atomically([&] { change(), throw 1; }); }));
+  THROWS(int, atomically([&] { atomically([&] { plain::undo_on_throw(), change(), throw 1; }); }));
   CHECK(is_whole());
   CHECK(is_refused(not_alone, [&] { declined(change); }) && is_whole());
 }

@@ -121,7 +121,7 @@ static void random_sections_agree_with_a_model() {
       wanted = {word};
     }
     try {
-      restarted([&] { play(*shared, got, [&](auto body) { snapshot_read([&] { body(*shared); }); }); });
+      restarted([&] { plain::undo_on_throw(), play(*shared, got, [&](auto body) { snapshot_read([&] { body(*shared); }); }); });
     } catch (long word) {
       got = {word};
     }

@@ -181,6 +181,7 @@ static void an_exception_leaves_local_containers_whole() {
     shared->route.assign(100, 8);
     taken.emplace(std::move(*shared));
     *shared = shipment(9);
+    plain::undo_on_throw();
     throw Late{std::move(*shared)};
   };
   const auto caught = [&] {
@@ -223,8 +224,8 @@ static void the_bare_allocator_leaves_no_buffer_on_the_wrong_side() {
   const char *const outlives = "outlives its section";
   CHECK(is_refused(outlives, [&] { return std::move(*shared); }));
   CHECK(is_refused(outlives, [&] { empty.swap(*shared); }));
-  THROWS(int, atomically([&] { shared->resize(100), empty.swap(*shared), throw 1; }));
-  THROWS(std::range_error, atomically([&] { taken.emplace(100, 0, shared->get_allocator()), throw std::range_error(name_of(4)); }));
+  THROWS(int, atomically([&] { shared->resize(100), empty.swap(*shared), plain::undo_on_throw(), throw 1; }));
+  THROWS(std::range_error, atomically([&] { taken.emplace(100, 0, shared->get_allocator()), plain::undo_on_throw(), throw std::range_error(name_of(4)); }));
   CHECK(is_refused(outlives, [&] { taken.emplace(shared->get_allocator()), throw 1; }));
   CHECK(is_refused("could not outlive", [&] { throw std::move(*shared); }));
   CHECK(is_refused("own memory", [&] { new (plain::shared) Bare(std::move(local)); }));

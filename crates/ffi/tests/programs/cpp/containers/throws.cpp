@@ -4,6 +4,9 @@
 #include <any>
 #include <climits>
 #include <fstream>
+#include <iomanip>
+#include <iostream>
+#include <random>
 #include <sstream>
 
 #include "common.hpp"
@@ -15,7 +18,7 @@ template <class Exception, class Throw, class Check>
 static void undo_by(holdfast::vector<long> &loads, Throw end, Check check) {
   todo = {1, 2, 3};
   try {
-    atomically([&] { loads.push_back(todo.front()), todo.pop_front(), end(); });
+    atomically([&] { plain::undo_on_throw(), loads.push_back(todo.front()), todo.pop_front(), end(); });
     CHECK(false);
   } catch (Exception &thrown) {
     CHECK(check(thrown));
@@ -185,7 +188,7 @@ template <class To, class From, class Store>
 static void check_source_is_whole(const From &whole, Store store) {
   const Shared<To> shared;
   From local = whole;
-  THROWS(std::range_error, restarted([&] { store(*shared, local), throw std::range_error("full"); }));
+  THROWS(std::range_error, restarted([&] { store(*shared, local), plain::undo_on_throw(), throw std::range_error("full"); }));
   CHECK(local == whole && shared.copy().empty());
 }
 
@@ -219,13 +222,65 @@ static void a_call_is_undone_in_the_same_way() {
   const Shared<holdfast::vector<long>> loads;
   todo = {1};
   try {
-    plain::call(&*loads, [to = &*loads] { to->push_back(todo.front()), todo.pop_front(), throw Report(name_of(3)); });
+    plain::call(&*loads, [to = &*loads] { to->push_back(todo.front()), todo.pop_front(), plain::undo_on_throw(), throw Report(name_of(3)); });
     CHECK(false);
   } catch (const Report &report) {
     CHECK(report.who == name_of(3) && todo.size() == 1 && loads.copy().empty());
   }
 }
 
-MAIN(CASE(an_exception_arrives_intact_and_leaks_nothing), CASE(one_that_owns_what_is_undone_becomes_invalid),
+static void outer_variables_revert_only_on_request() {
+  const Shared<holdfast::vector<long>> loads;
+  std::mt19937 random(1);
+  long count = 0;
+  CHECK(is_refused("std::range_error (too heavy)", [&] { loads->push_back(random()), throw std::range_error("too heavy"); }));
+  CHECK(is_refused("undo_on_throw", [&] { ++count, loads->push_back(1), (void)loads->at(9); }));
+  CHECK(is_refused("undo_on_throw", [&] { atomically([&] { ++count, loads->push_back(1), throw 1; }); }));
+  THROWS(holdfast::Invalid, plain::call(&*loads, [to = &*loads, at = &count] { ++*at, to->push_back(1), throw 1; }));
+  CHECK(random == std::mt19937(1) && count == 0);
+
+  // Nothing here would revert, or the error is the library's.
+  THROWS(int, restarted([&] { ++count, loads->push_back(std::stol("1")), --count, throw 1; }));
+  THROWS(int, restarted([&] { std::cerr << std::setw(0) << "", loads->assign({1, 2}), throw int(std::vector<long>(99).size()); }));
+  const std::time_t now = std::time(nullptr);
+  THROWS(int, restarted([&] { loads->push_back(*std::ctime(&now)), throw 1; }));
+  THROWS(holdfast::NoSpace, restarted([&] { ++count, loads->push_back(1), throw holdfast::NoSpace("full"); }));
+  CHECK(count == 0 && loads.copy().empty());
+}
+
+struct Pointing {
+  const long *load;
+};
+struct Referring {
+  const long &load;
+};
+
+static void one_that_points_to_what_is_undone_becomes_invalid() {
+  const Shared<holdfast::vector<long>> loads;
+  const auto refused = [&](auto end) {
+    undo_by<holdfast::Invalid>(*loads, end, [](auto &error) { return std::strstr(error.what(), "has a pointer or a reference"); });
+  };
+  std::vector<long> trial;
+  std::string name;
+  long next = 0, untouched = 5;
+  refused([&] { trial = {1, 2}, throw Pointing{&trial[1]}; });
+  refused([&] { next = 7, throw Referring{next}; });
+  refused([&] { next = 7, throw std::vector<const long *>{&untouched, &next}; });
+  refused([&] { name = name_of(4), throw std::string_view(name); });
+  refused([&] { throw Pointing{&loads->back()}; });
+  refused([&] {
+    try {
+      throw Pointing{};
+    } catch (Pointing &error) {
+      error.load = &(next = 7);
+      throw;
+    }
+  });
+  undo_by<Pointing>(*loads, [&] { throw Pointing{&untouched}; }, [](auto &error) { return *error.load == 5; });
+  undo_by<holdfast::vector<long> *>(*loads, [&] { throw &*loads; }, [&](auto *them) { return them == &*loads; });
+}
+
+MAIN(CASE(outer_variables_revert_only_on_request), CASE(one_that_points_to_what_is_undone_becomes_invalid),
+     CASE(an_exception_arrives_intact_and_leaks_nothing), CASE(one_that_owns_what_is_undone_becomes_invalid),
      CASE(one_that_is_thrown_by_pointer_is_whole_or_invalid), CASE(what_was_moved_in_is_back_whatever_way_it_went), CASE(what_it_printed_appears_once),
      CASE(a_call_is_undone_in_the_same_way))

@@ -217,7 +217,7 @@ static void sections_do_what_the_model_does() {
 
       try {
         if (dice() % 2) restarts.force();
-        atomically([&] { Run<Depot>{*depot, worker}.take(steps); });
+        atomically([&] { plain::undo_on_throw(), Run<Depot>{*depot, worker}.take(steps); });
       } catch (...) {
         got = describe_exception();
       }

@@ -1,0 +1,20 @@
+---
+status: fixed
+---
+# throw-reverts-variables: an exception reverted outer variables in silence
+
+**Found by.** A model that used 0.4.0 from its documents alone. Those stated the rule, and 0.3.0 gave the right answers.
+
+**How it showed.** "Draw a move, apply it, throw if it does not fit" drew the same move for ever, since the generator reverted. An exception's pointer into an outer vector led to freed memory, and its reference to an outer variable to the old value.
+
+**Cause.** An exception after a change to the space [undoes the whole section](../decisions/undoing-whole.md), local memory too. Nothing asked whether the program could tell.
+
+**Fix.** If the undoing would give older local memory another value, the section throws `Invalid`, with the exception's type and message. A body that wants the reverting calls `plain::undo_on_throw()`. The library's own errors need no call.
+With or without that call, an exception is refused if it has a pointer into what is undone. While one is being made or handled, the runtime notes each typed pointer that is stored in local memory, and judges those that lie in the exception's own blocks.
+[The decision](../decisions/reverting-on-request.md) has the options.
+
+**Cost.** A program of 0.4.0 that counted on the reverting needs that one line. So does one that only reuses an outer scratch buffer. Each block that a section allocates in the space takes 16 more bytes until it ends.
+
+**What stays.** A pointer that was put into a container before the `throw` began, and moved into the exception, is not seen. Nor is one to an unchanged field of an outer object that reverts on request.
+
+**Tests.** `outer_variables_revert_only_on_request` and `one_that_points_to_what_is_undone_becomes_invalid`, in [throws.cpp](../../crates/ffi/tests/programs/cpp/containers/throws.cpp). The earlier tests of the reverting now ask for it.
