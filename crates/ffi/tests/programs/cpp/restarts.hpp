@@ -11,6 +11,8 @@ struct Restarts {
   bool sets_errno = false;
   // A read from a lent page cannot fail. So a section that would borrow goes through its tries twice, first without.
   enum class Pages { unasked, withheld, lent } pages = Pages::unasked;
+  // So many more reads fail, whatever their try.
+  long lost_reads = 0;
 
   // Each try of this thread's next section gets further than the last, until one fails only at its commit. The try
   // after that is left alone.
@@ -29,6 +31,7 @@ decltype(hf_borrow_page) __real_hf_borrow_page;
 decltype(hf_finish) __real_hf_finish;
 
 hf_status __wrap_hf_read(hf_section *section, hf_addr addr, void *into, size_t len) {
+  if (restarts.lost_reads > 0) return --restarts.lost_reads, HF_CONFLICT;
   return restarts.is_due() ? HF_CONFLICT : __real_hf_read(section, addr, into, len);
 }
 

@@ -60,6 +60,19 @@ static void its_failures_undo_the_whole_section() {
   CHECK(local == 0 && roads.copy().assigned == 0 && roads.copy().weight == 0);
 }
 
+// Only a section that keeps its history gets the help that lets a slow reader commit.
+static void one_that_loses_is_retried_and_not_begun_anew() {
+  const Shared<Roads> roads;
+  const auto sections_begun_by = [&](bool restarts) {
+    const auto body = [&] { roads->assigned = snapshot_read([&] { return roads->weight + snapshot_read([&] { return roads->apart[70]; }); }); };
+    const std::uint64_t before = ours().stats().sections;
+    if (restarts) ::restarts.lost_reads = 6;
+    atomically(body);
+    return ours().stats().sections - before;
+  };
+  CHECK(sections_begun_by(true) == sections_begun_by(false));
+}
+
 // No change to what it has read could end the wait.
 static void a_section_cannot_wait_for_what_it_has_read() {
   const Shared<Roads> roads;
@@ -131,4 +144,4 @@ static void random_sections_agree_with_a_model() {
 
 MAIN(CASE(what_it_reads_restarts_nothing), CASE(it_reads_the_state_that_it_asks_for), CASE(its_failures_undo_the_whole_section),
      CASE(a_section_cannot_wait_for_what_it_has_read), CASE(it_does_not_misread_a_container_that_was_moved_out),
-     CASE(random_sections_agree_with_a_model))
+     CASE(one_that_loses_is_retried_and_not_begun_anew), CASE(random_sections_agree_with_a_model))
