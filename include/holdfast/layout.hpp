@@ -267,6 +267,16 @@ LayoutText name_of() {
   return short_name(full_name<std::remove_cv_t<T>>());
 }
 
+// A `std::span` of a fixed length stores only its pointer.
+template <class T, std::enable_if_t<T::extent != SIZE_MAX, int> = 0>
+LayoutText extent_of(int) {
+  return decimal(T::extent);
+}
+template <class T>
+LayoutText extent_of(...) {
+  return {};
+}
+
 // A program with another order would misread a container, so the names of its functions are part of its own.
 // Call this with 0: a map has both kinds of comparison, and the overload for `int` then wins.
 template <class T, class Less = typename T::key_compare>
@@ -317,7 +327,7 @@ struct Describe {
     if constexpr (detail::is_of_standard_library<T> && !detail::lists_fields<T>) {
       if constexpr (std::is_void_v<detail::HeldInPlace<T>>) detail::refuse_hidden_pointers(typename detail::ContentsOf<T>::type{});
       const detail::Spelling deciding = detail::spelling_of(detail::Deciding<T>{});
-      return LayoutWriter::key("arguments", deciding.types()) + LayoutWriter::key("lambdas", deciding.lambdas()) +
+      return LayoutWriter::key("arguments", deciding.types() + detail::extent_of<T>(0)) + LayoutWriter::key("lambdas", deciding.lambdas()) +
              layout.opaque("std::" + detail::name_of<T>() + detail::order_of<T>(0), typename detail::ContentsOf<T>::type{});
     } else if constexpr (detail::shows_fields<T>()) {
       return layout.fields<T>();

@@ -43,6 +43,7 @@ A struct with a `const char *` is the form that ordinary programs meet, so stopp
 | **The fields that [layouts](../decisions/layouts.md) find, and that question only for a class that shows none** | Finds pointers in arrays, nested structs, pairs, optionals and string views, and accepts bit-fields and optional numbers. |
 
 Loading such a type, and pointing to one of its other fields, still compile. GCC 12 still misses an array of pointers in a class that hides its fields and does not list them. A root cannot lead to such a class.
+That question is all that C++ can ask of a class that hides its fields, and GCC 12 answers it alike for an array of pointers and one of numbers. So only refusing every such class would close it, `class Job { long id; }` too.
 Bytes from C, from `memcpy` or as a number have no type, so they stay a limit.
 
 **Test.** `a_raw_pointer_is_not_saved_through_a_ptr_or_a_collection`.

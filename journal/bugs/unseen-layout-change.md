@@ -35,7 +35,7 @@ Each layout is examined once for each attachment. The tests are `a_root_refuses_
 | change | why it passes |
 |---|---|
 | New code in a comparison or a hash | Its type is the same, and machine code differs between harmless builds. A container [checks a sample of its keys](edited-order-misses.md) instead. |
-| A comparison moves to an enclosing class whose name has no capital | Neither printed nor mangled names tell a class from a namespace, and a migration keeps its old types in a namespace. |
+| A comparison moves to an enclosing class whose name has no capital | Neither printed nor mangled names tell a class from a namespace, and a migration keeps its old types in a namespace. If its order differs, the sample of keys may show that. |
 | Fields that `HOLDFAST_FIELDS` omits | The list exists because the compiler shows none. A gap is no proof of one, since `alignas` and a table of virtual functions leave gaps too. |
 | An enumerator outside -16 to 255 that is no power of two | C++ cannot list them, so each value has to be tried by itself, when compiling. The 55 powers of two were added for flags (`marks.cpp`). |
 | A migration under a program that has opened the root | Its pointers no longer pass through the root. |

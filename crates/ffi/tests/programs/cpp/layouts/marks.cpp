@@ -11,6 +11,7 @@
 #include <holdfast/containers.hpp>
 #include <iostream>
 #include <random>
+#include <span>
 
 struct Way {
   bool is_down;
@@ -219,6 +220,7 @@ int main(int, char **words) {
   pair<stored::Right, changed::Right, unsigned long>("high-flags");
   pair<stored::Lorry, changed::Truck, harmless::Lorry>("list-macro");
   pair<stored::Crew, changed::Crew, harmless::Crew>("reference");
+  pair<std::span<long, 4>, std::span<long, 8>, std::span<const long, 4>>("span");
   pair<std::tuple<double, stored::Leg, int>, std::tuple<double, changed::Leg, int>>("shifted");
   pair<std::tuple<stored::Leg, double>, std::tuple<double, stored::Leg>, std::tuple<changed::Leg, double>>("not-shifted");
 
