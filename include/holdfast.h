@@ -226,7 +226,8 @@ hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
  * good until the next try begins or the section ends. Other threads share them: never write there.
  * A load lends the pages of its new blocks too, until its commit. Those follow its writes. */
 const void *hf_borrow_page(hf_section *section, hf_addr addr);
-/* For a binding: the live block that holds addr, with its length rounded up. That is 0 if none does. */
+/* For a binding: the live block that holds addr, with its length rounded up. That is 0 if none does.
+ * A load gets HF_INVALID then, unless addr lies in its own new memory. */
 hf_status hf_block_at(hf_section *section, hf_addr addr, hf_range *block);
 /* Nonzero inside a body or a procedure; another thread or fiber is outside it. A section that begins
  * there is no part of that one, so interfaces whose sections nest refuse to begin. */

@@ -1,16 +1,16 @@
 ---
-status: open
-kind: crashes
-summary: The checking mode does not refuse a write past a block's end in a load.
-workaround: Check the same code in an ordinary section.
-tests: [`checks-skip-loads`](../../testing/cases/cases/checks-skip-loads.py)
+status: fixed
 ---
-# checks-skip-loads: the checking mode passes all of an arena (open)
+# checks-skip-loads: the checking mode let a load write past a new block's end
+
+**How it showed.** In the checking mode, a load wrote the word after its new block, and committed.
 
 **Found by.** A model, in its check of the library and its client at release 0.4.0.
 
-**How it shows.** The checking mode does not refuse a write past a block's end in a load.
+**Cause.** A write to no block passes if a mark covers it, and a load's whole arena is under marks.
 
-**Cause.** A granule without an entry passes if a mark covers it, and marks cover the whole arena.
+**Fix.** The try notes its arenas, and refuses at once a write there that is in none of its own blocks.
 
-**Why it is open.** No fix has been tried yet. One to try: refuse a write to an arena that is in none of the try's blocks.
+**Test.** `a_loads_write_past_its_new_block_is_refused`, in [checks.rs](../../crates/holdfast/tests/sections/checks.rs).
+
+**Cost.** None.

@@ -1,16 +1,17 @@
 ---
-status: open
-kind: crashes
-summary: A load that asks `hf_block_at` about free memory, and then allocates, retries for ever.
-workaround: Ask in an ordinary section.
-tests: [`load-loses-to-own-arena`](../../testing/cases/cases/load-loses-to-own-arena.py)
+status: fixed
 ---
-# load-loses-to-own-arena: a load reads the marks that it then changes (open)
+# load-loses-to-own-arena: a load that looked up an address in no block retried for ever
+
+**How it showed.** A load asked `hf_block_at` about a freed address, and then allocated. With no rival it lost 300 tries in 4 s.
 
 **Found by.** A model, in its check of the library and its client at release 0.4.0.
 
-**How it shows.** A load that asks `hf_block_at` about free memory, and then allocates, retries for ever.
+**Cause.** When its peeks found no block, the load read the heap's marks in earnest. Its own reservation then changed them.
 
-**Cause.** `block_around` reads the heap's marks, and the load's own reservation changes them.
+**Fix.** A load never reads the marks. A section beside it finds the block, and the load reads that block's first entry. If there is none, the look-up is `Invalid`, as the guide says: only the marks could show that it stays so.
+Asking in a load whether a destroyed collection of 0.3.0 or earlier is live gets the same refusal.
 
-**Why it is open.** No fix has been tried yet. One to try: refuse that read in a load.
+**Test.** `a_load_finds_an_older_block_from_within_and_is_refused_where_there_is_none`, in [loads.rs](../../crates/holdfast/tests/sections/loads.rs).
+
+**Cost.** A load that asked about a free address, and whose arenas lay far from it, used to get an answer.

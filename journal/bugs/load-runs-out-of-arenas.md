@@ -1,16 +1,17 @@
 ---
-status: open
-kind: crashes
-summary: In a space whose free memory lies in small stretches, a large load gets `HF_NO_SPACE` though there is room.
-workaround: Load in parts.
-tests: [`load-runs-out-of-arenas`](../../testing/cases/cases/load-runs-out-of-arenas.py)
+status: fixed
 ---
-# load-runs-out-of-arenas: a load's record holds 2,036 arenas (open)
+# load-runs-out-of-arenas: in a fragmented space, a load stopped at 127 MiB
+
+**How it showed.** With 200 MiB free in stretches of 64 KiB, a load got `HF_NO_SPACE` after 127 MiB. With 512 MiB free, that took 142 s.
 
 **Found by.** A model, in its check of the library and its client at release 0.4.0.
 
-**How it shows.** In a space whose free memory lies in small stretches, a large load gets `HF_NO_SPACE` though there is room.
+**Cause.** A load had one record, which listed 2,036 arenas. And each reservation searched the whole space for every larger size first.
 
-**Cause.** The record has room for 2,036 arenas, and a full list is reported as no room.
+**Fix.** A load whose record is full opens another. Each is an ordinary record, which any release sweeps, and every chunk and the publication read them all. It is linked behind the full one, since the load's own try may have read the list's root.
+After a short arena, only one reservation in 64 looks for a longer one.
 
-**Why it is open.** No fix has been tried yet. One to try: chain a further record.
+**Test.** `a_load_takes_more_short_stretches_than_one_record_lists`, in [loads.rs](../../crates/holdfast/tests/sections/loads.rs).
+
+**Cost.** A chunk reads one more line for each further record.

@@ -5,7 +5,6 @@ In the first try a load builds the map, and in the second 200 threads insert asc
 In the control an ordinary section builds the first, and one thread the second."""
 from lab import *
 
-KNOWN = ("removal-in-full-home", "were refused")
 SHARE, TRIES = 0.3, 2
 
 

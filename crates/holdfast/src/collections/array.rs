@@ -2,6 +2,7 @@
 
 use super::handle::{Handle, Kind, invalid};
 use crate::heap::books::PAGE;
+use crate::heap::checks::Checks;
 use crate::space::witnesses::{Proof, Witness};
 use crate::{Addr, AsyncSection, Error, Result};
 
@@ -10,7 +11,17 @@ const MAX_SHARED_READ_BYTES: usize = 1 << 20;
 
 /// An array of `len` zeroed elements. Its length costs nothing until the elements are written.
 pub async fn create(section: &mut AsyncSection, element_bytes: usize, len: u64) -> Result<Handle> {
-    Handle::new(Kind::Array, len, 0, element_bytes)?.allocate(section, element_bytes).await
+    let array = Handle::new(Kind::Array, len, 0, element_bytes)?.allocate(section, element_bytes).await?;
+    section.check_seal(tail(&array), Checks::note_seal);
+    Ok(array)
+}
+
+/// From the end of its elements to the end of its seal.
+#[inline]
+fn tail(array: &Handle) -> (Addr, usize) {
+    let element_bytes = array.value_bytes as usize;
+    let end = array.unit(array.units(), element_bytes);
+    (end, array.block_bytes(element_bytes).wrapping_sub(end.0.wrapping_sub(array.addr)) as usize)
 }
 
 /// Where the `count` elements from `start` on lie, if the array has them.
@@ -37,6 +48,7 @@ pub async fn expect_live(
     array: &Handle,
     next: Option<(Addr, usize)>,
 ) -> Result<()> {
+    section.check_seal(tail(array), Checks::note_seal);
     let next = next.filter(|&(_, len)| len as u64 <= PAGE);
     section.ask_or_postpone(witness(array), next.as_slice()).await
 }
@@ -71,6 +83,7 @@ pub async fn destroy(section: &mut AsyncSection, array: &Handle) -> Result<u64> 
         section.prefetch_with(Witness::in_heap(array.addr()), &[(addr, size_of::<u64>())]).await?;
     }
     section.ask_witness(witness(array)).await?;
+    section.check_seal(tail(array), Checks::forget_seals);
     // Freeing zeroes only blocks of a page or more.
     if let len @ 1..PAGE = array.block_bytes(array.value_bytes as usize) {
         section.write(array.addr(), &vec![0; len as usize])?;

@@ -62,6 +62,8 @@ enum Fate {
     /// With its start, which keeps neighbours apart.
     Allocated(u64),
     Freed,
+    /// In a load's arena, whose marks would pass for a block's.
+    Unused,
 }
 
 /// What one try has done.
@@ -72,6 +74,8 @@ pub(crate) struct Checks {
     written: RangeSet<u64>,
     /// Those of them that must be in the same block as the granule before.
     joined: RangeSet<u64>,
+    /// What follows the elements of the arrays that it has used, within their blocks.
+    seals: RangeSet<u64>,
 }
 
 impl Checks {
@@ -80,7 +84,11 @@ impl Checks {
         if data.is_empty() {
             return Ok(());
         }
+        if let Some(seal) = self.seals.overlapping(&data).next() {
+            return Err(Fault::AcrossEdge(seal.start.max(data.start)));
+        }
         match self.own_blocks.overlapping(&data).next() {
+            Some((spare, Fate::Unused)) => return Err(Fault::InNoBlock(spare.start.max(data.start))),
             Some((block, Fate::Freed)) => return Err(Fault::Freed(block.start.max(data.start))),
             Some((block, _)) if data.start < block.start => return Err(Fault::AcrossEdge(block.start)),
             Some((block, _)) if data.end > block.end => return Err(Fault::AcrossEdge(block.end)),
@@ -103,10 +111,23 @@ impl Checks {
         Ok(())
     }
 
+    pub fn note_arena(&mut self, arena: Bytes) {
+        self.own_blocks.insert(arena, Fate::Unused);
+    }
+
+    pub fn note_seal(&mut self, seal: Bytes) {
+        self.seals.insert(seal);
+    }
+
+    pub fn forget_seals(&mut self, block: Bytes) {
+        self.seals.remove(block);
+    }
+
     pub fn note_free(&mut self, block: Bytes) -> Result<(), Fault> {
         if let Some(edge) = [block.start, block.end].into_iter().find(|edge| self.joined.contains(edge)) {
             return Err(Fault::AcrossEdge(edge));
         }
+        self.forget_seals(block.clone());
         self.written.remove(block.clone());
         self.joined.remove(block.clone());
         self.own_blocks.insert(block, Fate::Freed);
@@ -141,6 +162,7 @@ impl Checks {
             match fate {
                 Fate::Freed => lock(&runs.freed).insert(block.clone()),
                 Fate::Allocated(_) => lock(&runs.freed).remove(block.clone()),
+                Fate::Unused => {}
             }
         }
         Ok(None)

@@ -54,6 +54,24 @@ impl AsyncSection {
         self.with_checks(|checks| note(checks, start..start + len))
     }
 
+    pub(super) fn check_arena(&mut self, arena: Bytes) {
+        if let Some(checks) = &mut self.checks {
+            checks.note_arena(arena);
+        }
+    }
+
+    /// `note` is [`Checks::note_seal`] or [`Checks::forget_seals`].
+    #[inline]
+    pub(crate) fn check_seal(&mut self, (addr, len): (Addr, usize), note: fn(&mut Checks, Bytes)) {
+        if self.checks.is_some()
+            && self.in_executor.is_none()
+            && let Some(start) = self.inside(addr, len).filter(|_| len > 0)
+            && let Some(checks) = &mut self.checks
+        {
+            note(checks, start..start + len as u64);
+        }
+    }
+
     /// An executor cannot peek, so its runs go unchecked.
     #[inline]
     fn with_checks(&mut self, step: impl FnOnce(&mut Checks) -> Result<(), Fault>) -> Result<()> {

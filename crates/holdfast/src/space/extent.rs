@@ -1,10 +1,13 @@
 //! Finding the block of an object that a try is about to use, with as few conflicts as may be.
 
+use futures_util::future::BoxFuture;
+use holdfast_client::Mode;
+
 use super::OneCall;
 use crate::heap::memory::{Bytes, Content, Memory};
 use crate::heap::survey;
 use crate::lock::lock;
-use crate::{Addr, Allocation, AsyncSection, Result};
+use crate::{Addr, Allocation, AsyncSection, Error, Result};
 
 const REMEMBERED_BLOCKS: usize = 64;
 
@@ -46,7 +49,10 @@ impl AsyncSection {
             block = survey::block_from(books, self, likely.start).await?.filter(|it| it.contains(&offset));
         }
         if block.is_none() {
-            block = survey::block_at(books, self, offset).await?;
+            block = match self.load {
+                Some(_) => Some(self.block_beside_load(offset).await?),
+                None => survey::block_at(books, self, offset).await?,
+            };
         }
         if block != remembered {
             let mut found = lock(&self.space().0.heap.found);
@@ -57,6 +63,30 @@ impl AsyncSection {
             }
         }
         Ok(block)
+    }
+
+    /// A load that had read the marks would lose to its own reservations. So another section finds the block, and the load reads only
+    /// its start. Nothing but the marks shows that there is none.
+    fn block_beside_load(&mut self, offset: u64) -> BoxFuture<'_, Result<Bytes>> {
+        Box::pin(async move {
+            let (books, mut other) = (self.books(), self.others().begin_in(Mode::ReadOnly));
+            let found = loop {
+                let found = survey::block_at(books, &mut other, offset).await;
+                if other.finish(found.is_ok()).await.map_err(|error| self.fail(error))? {
+                    break found.map_err(|error| self.fail(error))?;
+                }
+            };
+            if let Some(found) = found
+                && let Some(block) =
+                    survey::block_from(books, self, found.start).await?.filter(|it| it.contains(&offset))
+            {
+                return Ok(block);
+            }
+            let addr = Addr::at_offset(offset);
+            let why =
+                format!("no block holds {addr}, and a load cannot rely on that; use an ordinary section");
+            Err(self.refuse_by_reads(Error::Invalid(why)).await)
+        })
     }
 }
 

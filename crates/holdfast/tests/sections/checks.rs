@@ -1,5 +1,6 @@
 //! The checking mode.
 
+use holdfast::collections::Array;
 use holdfast::{Addr, Error, Options, Result, Section, Space};
 use holdfast_testbed::Cluster;
 
@@ -144,4 +145,47 @@ fn checking_adds_no_conflict() {
             assert_eq!(section.footprint().pages, 1, "the try has read the heap's books");
         }
     });
+}
+
+#[test]
+fn a_write_past_an_arrays_elements_is_refused_and_spares_its_seal() {
+    let (_cluster, space) = start();
+    for len in [1, 8, 10, 512, 100_000] {
+        let array = space.run(|section| Array::<i64>::create(section, len)).unwrap();
+        let end = array.addr() + 8 * len as u64;
+        let last_word = array.addr() + (8 * len as u64).next_multiple_of(64) + 56;
+        for beyond in [end, last_word] {
+            assert_refused(&space, |section| {
+                array.set(section, 0, &1).and_then(|()| put(section, beyond, 2))
+            });
+        }
+        assert_refused(&space, |section| {
+            let new = Array::<i64>::create(section, len)?;
+            put(section, new.addr() + 8 * len as u64, 2)
+        });
+        // Its memory may then be anybody's.
+        let replace = |section: &mut Section| {
+            array.set(section, len - 1, &3)?;
+            array.destroy(section)?;
+            section.alloc_at(array.addr(), (last_word.0 + 8 - array.addr().0) as usize)?;
+            put(section, last_word, 4)
+        };
+        space.run(replace).unwrap();
+    }
+}
+
+#[test]
+fn a_loads_write_past_its_new_block_is_refused() {
+    let (_cluster, space) = start();
+    for len in LENS {
+        let write_at = |to: u64| {
+            space.load(|section| {
+                let block = section.alloc(len as usize, Addr::NULL)?;
+                put(section, block + to, 1)?;
+                section.free(block)
+            })
+        };
+        assert_eq!(write_at(len - 8), Ok(()));
+        assert!(matches!(write_at(len), Err(Error::Invalid(why)) if why.contains("HOLDFAST_CHECK")), "{len}");
+    }
 }

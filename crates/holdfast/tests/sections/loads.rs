@@ -194,3 +194,59 @@ fn many_small_loads_at_once_keep_the_bound() {
         assert!(began.elapsed().as_secs() < 2, "the loads took {:?}", began.elapsed())
     });
 }
+
+#[test]
+fn a_load_finds_an_older_block_from_within_and_is_refused_where_there_is_none() {
+    let cluster = Cluster::start(1, HOMES);
+    let space = attach(&cluster);
+    let [freed, live] =
+        [200_000, 100_000].map(|len| space.run(|section| section.alloc(len, Addr::NULL)).unwrap());
+    let look_up = |addr| {
+        space.load(|section| {
+            assert!(section.tries() < 20, "it keeps losing to its own arena");
+            let block = holdfast::block_on(section.as_async().block_of_object(addr))?;
+            section.alloc(100, Addr::NULL).map(|_| block.map(|it| it.addr))
+        })
+    };
+    assert_eq!(look_up(freed + 150_000), Ok(Some(freed)));
+    space.run(|section| section.free(freed)).unwrap();
+    for addr in [freed, freed + 150_000] {
+        assert!(matches!(look_up(addr), Err(Error::Invalid(why)) if why.contains("no block holds")));
+    }
+    assert_eq!(look_up(live + 50_000), Ok(Some(live)));
+}
+
+/// One record lists 2,036 arenas.
+#[test]
+fn a_load_takes_more_short_stretches_than_one_record_lists() {
+    const ARENAS: u64 = 2100;
+    let cluster = Cluster::start_with(1, 1, |layout| layout.space_bytes = 2 * (ARENAS + 100) * STRIPE);
+    let space = attach(&cluster);
+    space.set_timeout(std::time::Duration::from_secs(120));
+    let walls = Vec::from_iter((0..ARENAS + 100).map(|nth| at((2 * nth + 1) * STRIPE)));
+    space.run(|section| walls.iter().try_for_each(|&wall| section.alloc_at(wall, STRIPE as usize))).unwrap();
+    let build = |section: &mut Section| {
+        let fill = |nth: u64| {
+            let block = section.alloc(STRIPE as usize, Addr::NULL)?;
+            put(section, block, nth as i64 + 1).map(|()| block)
+        };
+        (0..ARENAS).map(fill).collect::<Result<Vec<_>>>()
+    };
+    // The first is dropped, so the second needs the room of all its records.
+    build(&mut space.begin_load().unwrap()).unwrap();
+    let blocks = space.load(build).unwrap();
+
+    let check_and_free = |section: &mut Section| {
+        assert_eq!(section.allocations()?.len(), walls.len() + blocks.len());
+        for (value, &block) in (1..).zip(&blocks) {
+            assert_eq!(get(section, block)?, value);
+        }
+        walls.iter().chain(&blocks).try_for_each(|&block| section.free(block))
+    };
+    space.run(check_and_free).unwrap();
+    let began = std::time::Instant::now();
+    while !is_all_free(&space) {
+        assert!(began.elapsed() < space.timeout(), "a record is left");
+        thread::sleep(std::time::Duration::from_millis(100));
+    }
+}

@@ -237,7 +237,9 @@ impl Tree {
                     return Ok(Some(taken));
                 }
             }
-            Box::pin(self.shrink(section, key, 0)).await?;
+            if section.shortages.may_reshape() {
+                Box::pin(self.shrink(section, key, 0)).await?;
+            }
         }
         Ok(Some(taken))
     }

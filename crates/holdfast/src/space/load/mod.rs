@@ -28,7 +28,7 @@ use self::arena::Arena;
 use self::private_heap::PrivateHeap;
 use self::record::{Rank, Record, Rival};
 use self::room::Shortage;
-pub(super) use self::room::Shortages;
+pub(crate) use self::room::Shortages;
 use super::beside::Sections;
 use super::refuse_in_body_itself;
 use crate::chance::unshared;
@@ -42,6 +42,8 @@ pub(crate) struct Load {
     heap: PrivateHeap,
     ticket: Option<Ticket>,
     record: Option<Record>,
+    /// Those before it. A load has any only if the space is in small pieces.
+    full_records: Vec<Record>,
     /// Its heap no longer knows this once the upload has begun.
     reserved_bytes: u64,
     /// The rest lasts through its tries. The rank is drawn with its first record.
@@ -271,6 +273,11 @@ impl AsyncSection {
 
     async fn reserve_arena(&mut self, others: &Sections, len: u64) -> Result<Option<Bytes>> {
         let mut record = self.record(others).await?;
+        if record.is_full() {
+            let next = record.open_next(others).await?;
+            self.loading().full_records.push(record);
+            record = *self.loading().record.insert(next);
+        }
         let sizes = self.loading().heap.next_arena_bytes(len);
         let data = record.reserve(others, sizes).await?;
         self.loading().record = Some(record);
@@ -287,10 +294,11 @@ impl AsyncSection {
             }
         };
         let Some(data) = data else { return Ok(()) };
+        self.check_arena(data.clone());
         // In an older state, the try could find pointers to blocks that lay where the arena now does.
         self.catch_up().await?;
         let load = self.loading();
-        load.heap.add(Arena::new(data)?);
+        load.heap.add(Arena::new(data)?, len);
         load.reserved_bytes = load.heap.reserved_bytes();
         Ok(())
     }
@@ -306,13 +314,16 @@ impl AsyncSection {
 
     async fn save_arenas(&mut self) -> Result<()> {
         self.check()?;
-        let Some(mut record) = self.loading().record else { return Ok(()) };
+        let Some(last) = self.loading().record else { return Ok(()) };
+        let mut records = [&self.loading().full_records[..], &[last]].concat();
         self.catch_up().await?;
         let others = self.others();
         let mut shortage = Shortage::default();
-        while let Err(error) = record.take_turn(&others).await {
-            if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
-                return Err(error);
+        for record in &mut records {
+            while let Err(error) = record.take_turn(&others).await {
+                if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
+                    return Err(error);
+                }
             }
         }
         let heap = std::mem::take(&mut self.loading().heap);
@@ -320,7 +331,7 @@ impl AsyncSection {
         let mut unsaved = &pieces[..];
         loop {
             let unsaved_before = unsaved.len();
-            let saved = upload::save(&self.others(), &record, &mut unsaved).await;
+            let saved = upload::save(&self.others(), &records, &mut unsaved).await;
             if unsaved.len() < unsaved_before {
                 shortage = Shortage::default();
             }
@@ -330,7 +341,9 @@ impl AsyncSection {
             }
         }
         self.catch_up().await?;
-        record.publish(self).await?;
+        for record in records {
+            record.publish(self).await?;
+        }
         heap.arenas().iter().try_for_each(|arena| arena.dissolve(self.books(), self))
     }
 
@@ -352,6 +365,7 @@ impl AsyncSection {
                 *load = Load { is_blocking: load.is_blocking, ..Load::default() };
             }
             (load.heap, load.ticket, load.reserved_bytes) = (PrivateHeap::default(), None, 0);
+            load.full_records.clear();
             if load.record.take().is_none() {
                 return Ok(());
             }

@@ -11,6 +11,8 @@ use crate::heap::memory::{Bytes, len_of};
 use crate::heap::patch::preferred_alignment;
 
 const FIRST_ARENA_BYTES: u64 = 1 << 20;
+/// After an arena that was shorter than wanted, only one in so many searches the whole space for a longer one.
+const ARENAS_PER_SEARCH: usize = 64;
 const HINTS: usize = 1 << 14;
 
 #[derive(Default)]
@@ -21,6 +23,8 @@ pub(super) struct PrivateHeap {
     hints: Vec<u16>,
     /// The end of one arena, which no block has had yet.
     fresh: Bytes,
+    /// The last arena's length, if that was less than was wanted.
+    short_bytes: Option<u64>,
     /// The starts of free blocks, by length.
     freed: FxHashMap<u64, Vec<u64>>,
 }
@@ -53,11 +57,18 @@ impl PrivateHeap {
 
     /// From the least that holds `len` bytes to the most that is wanted. Arenas grow, so that a load has few.
     pub fn next_arena_bytes(&self, len: u64) -> RangeInclusive<u64> {
-        let most = (self.reserved_bytes() / 2).max(FIRST_ARENA_BYTES).max(len);
-        len.next_multiple_of(RUN_BYTES)..=most.next_multiple_of(RUN_BYTES)
+        let bound = self.short_bytes.filter(|_| !self.arenas.len().is_multiple_of(ARENAS_PER_SEARCH));
+        let least = len.next_multiple_of(RUN_BYTES);
+        least..=bound.unwrap_or(self.wanted_bytes(len)).max(least)
     }
 
-    pub fn add(&mut self, arena: Arena) {
+    fn wanted_bytes(&self, len: u64) -> u64 {
+        (self.reserved_bytes() / 2).max(FIRST_ARENA_BYTES).max(len).next_multiple_of(RUN_BYTES)
+    }
+
+    /// It was reserved for a block of `len` bytes.
+    pub fn add(&mut self, arena: Arena, len: u64) {
+        self.short_bytes = Some(len_of(&arena.data)).filter(|&bytes| bytes < self.wanted_bytes(len));
         self.fresh = arena.data.clone();
         self.hints.resize(HINTS, 0);
         let index = self.arenas.partition_point(|other| other.data.start < arena.data.start);

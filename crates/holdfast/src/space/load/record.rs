@@ -121,6 +121,25 @@ impl Record {
         sections.begin().run(link).await
     }
 
+    /// Another for the same load, once this one's list is full. It goes behind this one, since the load's try may have read the root.
+    pub async fn open_next(&self, sections: &Sections) -> Result<Record> {
+        let (full, owner) = (*self, Owner { turn: new_turn(), arenas: 0, ..self.owner });
+        let link = async move |section: &mut AsyncSection| {
+            full.validate(section).await?;
+            let [next] = read_words(section, full.addr).await?;
+            let addr = section.alloc(RECORD_BYTES as usize, full.addr).await?;
+            write_words(section, addr, &[next])?;
+            owner.write(section, addr)?;
+            write_words(section, full.addr, &[addr.0])?;
+            Ok(Record { addr, owner })
+        };
+        sections.begin().run(link).await
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.stored_arena(self.owner.arenas) == self.addr + CHUNKS_AT
+    }
+
     fn stored_arena(&self, index: u64) -> Addr {
         self.addr + ARENAS_AT + 16 * index
     }
@@ -147,16 +166,13 @@ impl Record {
         sections: &Sections,
         sizes: RangeInclusive<u64>,
     ) -> Result<Option<Bytes>> {
-        if self.stored_arena(self.owner.arenas) == self.addr + CHUNKS_AT {
-            return Ok(None);
-        }
+        assert!(!self.is_full(), "the load opens another record first");
         let record = *self;
         let owner = Owner { turn: new_turn(), arenas: self.owner.arenas + 1, ..self.owner };
         let reserve = async move |section: &mut AsyncSection| {
             record.validate(section).await?;
-            // A short arena may fit between the runs of a lost home. Half of the list is kept for those that grow.
-            let is_short = record.owner.arenas < MAX_ARENAS / 2 && !do_all_homes_answer(section).await;
-            let most = if is_short { sizes.start() } else { sizes.end() };
+            // A short arena may fit between the runs of a lost home.
+            let most = if do_all_homes_answer(section).await { sizes.end() } else { sizes.start() };
             let Some(arena) = take_largest(section, &(*sizes.start()..=*most)).await? else {
                 return Ok::<_, Error>(None);
             };

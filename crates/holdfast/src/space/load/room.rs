@@ -35,9 +35,19 @@ pub(crate) struct Shortages {
     vain_waits: u32,
     /// When a commit first found a home full.
     refused_at: Option<Instant>,
+    /// Some try has rebuilt nodes of an ordered map after a removal, which needs no blocks but may need pages.
+    has_reshaped: bool,
+    /// A full home has refused such a try, so the next only takes its entries out.
+    keeps_shapes: bool,
 }
 
 impl Shortages {
+    /// Whether a removal may rebuild the nodes around it. It is then taken to do so.
+    pub(crate) fn may_reshape(&mut self) -> bool {
+        self.has_reshaped = true;
+        !self.keeps_shapes
+    }
+
     fn take_fresh_start(&mut self) -> bool {
         self.fresh_starts += 1;
         self.fresh_starts <= ROUNDS_OF_YOUNGER_RIVALS
@@ -189,6 +199,10 @@ impl AsyncSection {
                     has_met_rivals
                         && self.shortages.take_fresh_start()
                         && self.step_back(&rivals, deadline).await.is_ok()
+                }
+                None if self.shortages.has_reshaped && !self.shortages.keeps_shapes => {
+                    self.shortages.keeps_shapes = true;
+                    true
                 }
                 // Loads that keep failing would always seem to be making room.
                 None => {

@@ -36,7 +36,7 @@ fn no_step_of_a_swept_load_takes_effect() {
         |load, _, _| load.alloc(LEN, Addr::NULL).map(drop),
         |load, _, _| load.commit(),
         |load, record, block| {
-            block_on(upload::save_chunk(&load.0.others(), &record, &[(block.0 - SPACE_BASE, &[1])]))
+            block_on(upload::save_chunk(&load.0.others(), &[record], &[(block.0 - SPACE_BASE, &[1])]))
         },
         |load, record, _| {
             block_on(load.0.catch_up())?;

@@ -19,7 +19,7 @@ const MAX_BYTES_UNDER_WAY: usize = 8 << 20;
 type Pieces<'a> = &'a [(u64, &'a [u8])];
 
 /// Leaves `unsaved` at the first piece that may not have been saved.
-pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pieces<'_>) -> Result<()> {
+pub(super) async fn save(sections: &Sections, records: &[Record], unsaved: &mut Pieces<'_>) -> Result<()> {
     let pieces = *unsaved;
     let mut unsent = pieces;
     let mut window = Window::new(MAX_BYTES_UNDER_WAY, &sections.space.0.layout.timing);
@@ -36,7 +36,7 @@ pub(super) async fn save(sections: &Sections, record: &Record, unsaved: &mut Pie
             bytes_under_way += bytes_in(chunk);
             starts_under_way.insert(start);
             under_way.push(
-                save_and_time(sections, record, chunk, bytes_under_way, &last_saved_at)
+                save_and_time(sections, records, chunk, bytes_under_way, &last_saved_at)
                     .map_ok(move |saved| (start, saved)),
             );
         }
@@ -63,33 +63,35 @@ struct Saved {
 /// A run that is left in doubt does no harm. If it commits, that is before the publication, and with the same bytes.
 async fn save_and_time(
     sections: &Sections,
-    record: &Record,
+    records: &[Record],
     chunk: Pieces<'_>,
     all_bytes: usize,
     last_saved_at: &Mutex<Instant>,
 ) -> Result<Saved> {
     let began = Instant::now();
-    let mut result = save_chunk(sections, record, chunk).await;
+    let mut result = save_chunk(sections, records, chunk).await;
     // The timeout is for getting on at all.
     let time_left = sections.space.timeout().saturating_sub(lock(last_saved_at).elapsed());
     if matches!(result, Err(Error::Unknown | Error::Unavailable(_))) && !time_left.is_zero() {
-        result = save_chunk(&sections.within(time_left), record, chunk).await;
+        result = save_chunk(&sections.within(time_left), records, chunk).await;
     }
     result.map(|()| Saved { own_bytes: bytes_in(chunk), all_bytes, took: began.elapsed() })
 }
 
-pub(super) async fn save_chunk(sections: &Sections, record: &Record, chunk: Pieces<'_>) -> Result<()> {
+pub(super) async fn save_chunk(sections: &Sections, records: &[Record], chunk: Pieces<'_>) -> Result<()> {
     let mut section = sections.begin();
     loop {
-        let result = write(&mut section, record, chunk).await;
+        let result = write(&mut section, records, chunk).await;
         if section.finish(result.is_ok()).await? {
             return result;
         }
     }
 }
 
-async fn write(section: &mut AsyncSection, record: &Record, chunk: Pieces<'_>) -> Result<()> {
-    record.validate(section).await?;
-    record.count_chunk(section)?;
+async fn write(section: &mut AsyncSection, records: &[Record], chunk: Pieces<'_>) -> Result<()> {
+    for record in records {
+        record.validate(section).await?;
+    }
+    records[0].count_chunk(section)?;
     chunk.iter().try_for_each(|&(offset, bytes)| section.write_at(offset, bytes))
 }
