@@ -3,7 +3,6 @@
 A load builds one of 330,000 entries with values of 1 KiB, which takes 553 MiB. A section then destroys it. The control has 200,000 entries."""
 from lab import *
 
-KNOWN = ("large-map-stays", "cannot be destroyed")
 SHARE = 0.25
 
 

@@ -4,7 +4,6 @@ A program with 100 to 300 MiB of addresses to spare walks a queue of 100 MB (tur
 refused. In the control it has 2,000 MiB to spare."""
 from lab import *
 
-KNOWN = ("walk-aborts", "the program crashed")
 TRIES = 2
 
 

@@ -1,6 +1,7 @@
 //! What a hash map and an ordered map both do. The handle says which it is.
 
-use super::handle::{Contents, Handle, Kind};
+use super::contents::Contents;
+use super::handle::{Handle, Kind};
 use super::{map, ordered};
 use crate::{AsyncSection, Result};
 

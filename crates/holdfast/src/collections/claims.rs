@@ -9,7 +9,8 @@ use bytemuck::{Zeroable, cast};
 use futures_util::{FutureExt, StreamExt, stream};
 use holdfast_client::Mode;
 
-use super::handle::{Contents, Handle, invalid};
+use super::contents::{Contents, append};
+use super::handle::{Handle, invalid};
 use super::queue::{await_entry, check, check_value};
 use super::shard::Shard;
 use super::slots::{self, Slot};
@@ -126,8 +127,11 @@ pub async fn validate(section: &mut AsyncSection, queue: &Handle, ticket: Ticket
 /// The entries that are under a claim, in no particular order.
 pub async fn claimed(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
     check(queue)?;
-    let held = slots::list(section, queue).await?;
-    Ok(Contents { entries: held.into_iter().flat_map(|it| it.entry).collect(), ..Contents::default() })
+    let mut contents = Contents::default();
+    for held in slots::list(section, queue).await? {
+        append(section, &mut contents.entries, &held.entry)?;
+    }
+    Ok(contents)
 }
 
 /// A claim that holds costs a read and a write of its own slot, and of nothing else.

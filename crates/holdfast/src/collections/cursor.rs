@@ -5,6 +5,7 @@
 //! table has been freed, the scan takes only the keys that would lie beyond the cursor if the table were made again.
 
 use super::block::Block;
+use super::contents::reserve;
 use super::handle::{Handle, Kind, damaged, invalid};
 use super::key;
 use super::map::{FANOUT, MAX_DEPTH, MIN_BUCKET_ENTRIES, Table, bucket_bytes, expect_live, walk};
@@ -98,6 +99,7 @@ pub async fn scan(
             }
             Some(next) if next.bucket.table == 0 => {
                 next.expect_order_of(from)?;
+                reserve(section, &mut entries, next.bucket.len() * map.entry_bytes())?;
                 entries.extend(next.bucket.entries().filter(|entry| !next.is_passed(entry, from)).flatten());
                 continue;
             }

@@ -197,24 +197,6 @@ impl Handle {
     }
 }
 
-/// All that a walk of a map or a queue found.
-#[derive(Debug, Default)]
-pub struct Contents {
-    /// Each entry's key (or priority) and then its value, with no gaps.
-    pub entries: Vec<u8>,
-    /// Every allocation that the collection owns.
-    pub allocations: Vec<Addr>,
-}
-
-impl Contents {
-    pub(super) async fn free(&self, section: &mut AsyncSection) -> Result<()> {
-        for &allocation in &self.allocations {
-            section.free(allocation).await?;
-        }
-        Ok(())
-    }
-}
-
 /// Runs an operation so that half of it can never be committed: if it fails, panics or is dropped unfinished,
 /// the try fails. What it finds wrong in a state that is out of date is a conflict.
 pub async fn whole<T>(

@@ -15,7 +15,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::{Block, HEADER_BYTES};
-use super::handle::{Contents, Handle, Kind, STORED_STRING_BYTES, STRING_KEYS, damaged};
+use super::contents::{Contents, WALK_STEP_BYTES, Wanted, append};
+use super::handle::{Handle, Kind, STORED_STRING_BYTES, STRING_KEYS, damaged};
 use super::key;
 use crate::{Addr, AsyncSection, Result, chance};
 
@@ -176,23 +177,35 @@ async fn free_empty_tables(section: &mut AsyncSection, map: &Handle, above: &[Ad
     Ok(())
 }
 
-/// Reads the whole map, one round trip for each level, and checks that every key is where it belongs.
+/// Reads the whole map, a level at a time, and checks that every key is where it belongs.
 pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> {
+    gather(section, map, Wanted::All).await
+}
+
+async fn gather(section: &mut AsyncSection, map: &Handle, wanted: Wanted) -> Result<Contents> {
     map.expect(Kind::Map)?;
     section.time_each_step();
     let mut contents = Contents::default();
     let mut tables = vec![Table::first(map)];
     for _ in 0..MAX_DEPTH {
-        section.prefetch(&tables.iter().map(Table::range).collect::<Vec<_>>()).await?;
-        for table in std::mem::take(&mut tables) {
-            contents.allocations.push(table.buckets.addr());
-            for index in 0..table.buckets.count {
-                let bucket = table.load_checked(section, index).await?;
-                for entry in bucket.entries() {
-                    contents.entries.extend_from_slice(entry);
-                    contents.allocations.extend(key::block_of(map, entry).map(|(block, _)| block));
+        for step in
+            std::mem::take(&mut tables).chunks(WALK_STEP_BYTES / (FANOUT as usize * bucket_bytes(map)))
+        {
+            section.prefetch(&step.iter().map(Table::range).collect::<Vec<_>>()).await?;
+            for table in step {
+                contents.add_allocation(section, table.buckets.addr())?;
+                for index in 0..table.buckets.count {
+                    let bucket = table.load_checked(section, index).await?;
+                    for entry in bucket.entries() {
+                        contents.add_entries(section, wanted, entry)?;
+                        if let Some((block, _)) = key::block_of(map, entry) {
+                            contents.add_allocation(section, block)?;
+                        }
+                    }
+                    if bucket.table != 0 {
+                        append(section, &mut tables, &[table.behind(&bucket)])?;
+                    }
                 }
-                tables.extend((bucket.table != 0).then(|| table.behind(&bucket)));
             }
         }
         if tables.is_empty() {
@@ -204,7 +217,8 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
 
 /// Frees every table. It reads the whole map, so it conflicts with any section that changes it.
 pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
-    walk(section, map).await?.free(section).await
+    let contents = gather(section, map, Wanted::Allocations).await?;
+    section.free_all(&contents.allocations).await
 }
 
 /// Fails if the map was destroyed.

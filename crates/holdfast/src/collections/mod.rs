@@ -22,6 +22,7 @@ mod array;
 mod barrier;
 mod block;
 mod claims;
+mod contents;
 mod cursor;
 mod estimate;
 mod handle;
@@ -46,7 +47,8 @@ pub use typed_sync::{Barrier, Lock, Member, Token};
 
 /// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
 pub mod raw {
-    pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, STRING_KEYS, whole};
+    pub use super::contents::Contents;
+    pub use super::handle::{Handle, MAX_ITEM_BYTES, STRING_KEYS, whole};
 
     use super::handle::Kind;
     use crate::space::witnesses::was_destroyed;

@@ -13,7 +13,8 @@ use rand::Rng;
 use rand::seq::index::sample;
 
 use super::block::HEADER_BYTES;
-use super::handle::{Contents, Handle, Kind, invalid};
+use super::contents::{Contents, Wanted, append};
+use super::handle::{Handle, Kind, invalid};
 use super::quiet::{is_quiet, look, seems_and_is_quiet};
 use super::shard::{PRIORITY_BYTES, Shard};
 use super::slots;
@@ -312,15 +313,20 @@ pub(super) async fn push_range(
 
 /// Reads the whole queue, shard by shard, and checks its order.
 pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
+    gather(section, queue, Wanted::All).await
+}
+
+async fn gather(section: &mut AsyncSection, queue: &Handle, wanted: Wanted) -> Result<Contents> {
     check(queue)?;
     section.time_each_step();
     let mut contents = Contents::default();
     contents.allocations.extend(queue.is(Kind::Queue).then(|| queue.addr()));
     section.prefetch(&[range(queue)?]).await?;
     for index in 0..queue.count {
-        Shard::of(queue, index).walk(section, &mut contents).await?;
+        Shard::of(queue, index).walk(section, &mut contents, wanted).await?;
     }
-    contents.allocations.extend(slots::tables(section, queue).await?.1);
+    let (_, tables) = slots::tables(section, queue).await?;
+    append(section, &mut contents.allocations, &tables)?;
     Ok(contents)
 }
 
@@ -329,12 +335,12 @@ pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
     if queue.is(Kind::Shard) {
         return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));
     }
-    let contents = walk(section, queue).await?;
+    let contents = gather(section, queue, Wanted::Allocations).await?;
     slots::clear(section, queue).await?;
     for index in 0..queue.count {
         Shard::of(queue, index).mark_destroyed(section)?;
     }
-    contents.free(section).await
+    section.free_all(&contents.allocations).await
 }
 
 async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]) -> Result<Option<u64>> {

@@ -10,7 +10,8 @@
 use holdfast_wire::space::LINE_BYTES;
 
 use super::block::{Block, HEADER_BYTES, Header, MAX_ENTRIES};
-use super::handle::{Contents, Handle, Kind, damaged};
+use super::contents::{Contents, WALK_STEP_BYTES, Wanted, append, reserve};
+use super::handle::{Handle, Kind, damaged};
 use super::serial::is_blank;
 use crate::heap::books::PAGE;
 use crate::{Addr, AsyncSection, Ptr, Result};
@@ -157,6 +158,7 @@ impl Shard {
     ) -> Result<usize> {
         let mut front = self.leaf(section, self.front).await?;
         let count = front.len().min(most);
+        reserve(section, entries, count * self.entry_bytes)?;
         entries.extend(front.split_off(front.len() - count).rchunks_exact(self.entry_bytes).flatten());
         self.store_front(section, front).await.map(|()| count)
     }
@@ -258,30 +260,40 @@ impl Shard {
     }
 
     /// Adds the entries to `contents` in the order in which they would leave, and checks that order.
-    pub async fn walk(self, section: &mut AsyncSection, contents: &mut Contents) -> Result<()> {
+    pub async fn walk(
+        self,
+        section: &mut AsyncSection,
+        contents: &mut Contents,
+        wanted: Wanted,
+    ) -> Result<()> {
         let front = self.leaf(section, self.front).await?;
-        let mut level = vec![self.index(section, self.root(), None).await?];
-        if front.is_empty() && !level[0].is_empty() {
+        let root = self.index(section, self.root(), None).await?;
+        if front.is_empty() && !root.is_empty() {
             return Err(damaged(self.front, "is empty, though entries wait behind it"));
         }
         let mut reached = 0;
-        let mut append = |addr, bound, entries: Vec<&[u8]>| {
+        let mut in_order = |addr, bound, entries: Vec<&[u8]>| {
             let priorities = [reached, bound].into_iter().chain(entries.iter().copied().map(priority_of));
             reached = entries.last().map_or(bound, |entry| priority_of(entry));
-            contents.entries.extend(entries.concat());
-            if priorities.is_sorted() { Ok(()) } else { Err(damaged(addr, "is out of order")) }
+            if priorities.is_sorted() { Ok(entries.concat()) } else { Err(damaged(addr, "is out of order")) }
         };
-        append(self.front, 0, front.entries().rev().collect())?;
-        for height in (0..=level[0].height).rev() {
-            let links: Vec<(u64, Addr)> = level.iter().flat_map(Block::entries).map(link_of).collect();
-            let ranges: Vec<_> = links.iter().map(|&(_, addr)| (addr, self.block_bytes)).collect();
-            section.prefetch(&ranges).await?;
-            level.clear();
-            for (bound, addr) in links {
-                contents.allocations.push(addr);
-                match height.checked_sub(1) {
-                    Some(below) => level.push(self.index(section, addr, Some(below)).await?),
-                    None => append(addr, bound, sorted(&self.leaf(section, addr).await?))?,
+        contents.add_entries(section, wanted, &in_order(self.front, 0, front.entries().rev().collect())?)?;
+        let links_in = |block: &Block| Vec::from_iter(block.entries().map(link_of));
+        let mut links = links_in(&root);
+        for height in (0..=root.height).rev() {
+            for step in std::mem::take(&mut links).chunks(WALK_STEP_BYTES / self.block_bytes) {
+                section
+                    .prefetch(&Vec::from_iter(step.iter().map(|&(_, addr)| (addr, self.block_bytes))))
+                    .await?;
+                for &(bound, addr) in step {
+                    contents.add_allocation(section, addr)?;
+                    if let Some(below) = height.checked_sub(1) {
+                        let index = self.index(section, addr, Some(below)).await?;
+                        append(section, &mut links, &links_in(&index))?;
+                    } else {
+                        let leaf = self.leaf(section, addr).await?;
+                        contents.add_entries(section, wanted, &in_order(addr, bound, sorted(&leaf))?)?;
+                    }
                 }
             }
         }

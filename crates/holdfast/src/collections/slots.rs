@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::block::HEADER_BYTES;
+use super::contents::reserve;
 use super::handle::Handle;
 use super::shard::Shard;
 use crate::{Addr, AsyncSection, Error, Ptr, Result, chance};
@@ -18,7 +19,7 @@ use crate::{Addr, AsyncSection, Error, Ptr, Result, chance};
 const FIRST_SLOTS: usize = 3;
 /// How many slots in a row a claim looks at, in each further table.
 const WINDOW: usize = 8;
-/// Likewise once no table can be added, when it looks at them all.
+/// How many are looked at together by those who look at them all.
 const WIDE_WINDOW: usize = 1024;
 pub(super) const MAX_TABLES: usize = LINE_BYTES / 8;
 
@@ -105,6 +106,13 @@ pub(super) async fn find_free(section: &mut AsyncSection, queue: &Handle, shard:
     Box::pin(search_all(section, queue, &tables, directory)).await
 }
 
+fn wide_windows(queue: &Handle, tables: &[Slots]) -> Vec<Slots> {
+    let len = WIDE_WINDOW * slot_bytes(queue);
+    let windows_of =
+        |&(addr, bytes): &Slots| (0..bytes).step_by(len).map(move |at| (after(addr, at), len.min(bytes)));
+    tables.iter().flat_map(windows_of).collect()
+}
+
 async fn search_all(
     section: &mut AsyncSection,
     queue: &Handle,
@@ -112,10 +120,7 @@ async fn search_all(
     directory: Addr,
 ) -> Result<Addr> {
     section.time_each_step();
-    let len = WIDE_WINDOW * slot_bytes(queue);
-    let windows_of =
-        |&(addr, bytes): &Slots| (0..bytes).step_by(len).map(move |at| (after(addr, at), len.min(bytes)));
-    let mut windows = Vec::from_iter(tables.iter().flat_map(windows_of));
+    let mut windows = wide_windows(queue, tables);
     windows.shuffle(&mut chance::rng());
     for window in windows {
         if let Some(addr) = free_among(section, queue, &[window], directory).await? {
@@ -233,13 +238,14 @@ pub(super) async fn list(section: &mut AsyncSection, queue: &Handle) -> Result<V
     let (tables, _) = tables(section, queue).await?;
     section.prefetch(&tables).await?;
     let mut held = Vec::new();
-    for (start, len) in tables {
+    for (start, len) in wide_windows(queue, &tables) {
         let mut table = vec![0; len];
         section.read(start, &mut table).await?;
         for (index, stored) in table.chunks_exact(slot_bytes(queue)).enumerate() {
             let (slot, entry) = Slot::split(stored);
             if slot.token != 0 {
                 let entry = entry[..queue.entry_bytes()].to_vec();
+                reserve(section, &mut held, 1)?;
                 held.push(Held { addr: after(start, index * stored.len()), slot, entry });
             }
         }

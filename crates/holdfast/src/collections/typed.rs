@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 
+use super::contents::{Contents, no_memory, reserve};
 use super::cursor::{Cursor, scan};
-use super::handle::{Contents, Handle, STRING_KEYS, whole};
+use super::handle::{Handle, STRING_KEYS, whole};
 use super::{array, claims, estimate, key, map, queue, queue_calls};
 use crate::layout::{Builder, Kind, Type};
 use crate::{Addr, AsyncSection, Error, Plain, Ptr, Result, Section, Space, block_on, fingerprint};
@@ -294,7 +295,8 @@ async fn decode_map<K, V: Plain>(
     entries: &[u8],
     decode_key: fn(&[u8]) -> Result<K>,
 ) -> Result<Vec<(K, V)>> {
-    let mut decoded = Vec::with_capacity(entries.len() / map.entry_bytes());
+    let mut decoded = Vec::new();
+    reserve(section, &mut decoded, entries.len() / map.entry_bytes())?;
     let push =
         |key: &[u8], value: &[u8]| decode_key(key).map(|key| decoded.push((key, pod_read_unaligned(value))));
     key::each_entry(section, map, entries, push).await?;
@@ -517,5 +519,8 @@ pub(super) fn decode<K: Plain, V: Plain>(handle: &Handle, contents: Contents) ->
     handle.expect_sizes(size_of::<K>(), size_of::<V>())?;
     let entries = contents.entries.chunks_exact(handle.entry_bytes());
     let halves = entries.map(|entry| entry.split_at(size_of::<K>()));
-    Ok(halves.map(|(key, value)| (pod_read_unaligned(key), pod_read_unaligned(value))).collect())
+    let mut decoded = Vec::new();
+    decoded.try_reserve_exact(halves.len()).map_err(|_| no_memory())?;
+    decoded.extend(halves.map(|(key, value)| (pod_read_unaligned(key), pod_read_unaligned(value))));
+    Ok(decoded)
 }

@@ -6,7 +6,8 @@ use std::ops::RangeBounds;
 
 use bytemuck::{bytes_of, bytes_of_mut};
 
-use super::handle::{Contents, Handle, whole};
+use super::contents::Contents;
+use super::handle::{Handle, whole};
 use super::ordered::{self, Direction, Order};
 use super::typed::{decode, handle, operations};
 use crate::layout::{Builder, Kind, Type};

@@ -9,6 +9,7 @@ mod beside;
 mod calls;
 mod checks;
 mod extent;
+mod freeing;
 mod heap;
 mod key;
 mod load;

@@ -98,7 +98,10 @@ fn in_a_full_space_a_lost_workers_jobs_come_back_as_far_as_they_fit_and_its_barr
 #[test]
 fn a_program_that_has_used_many_locks_is_idle_and_still_gets_them_back() {
     const LOCKS: usize = 3000;
-    let (cluster, space) = start();
+    // Every search then takes messages.
+    let (cluster, mut options) = (Cluster::start(1, 4), holdfast::Options::default());
+    options.cache_mib = 0;
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
     let locks = run(&space, |section| (0..LOCKS).map(|_| Lock::create(section)).collect::<Result<Vec<_>>>());
     let acquire = |space: &Space, lock: Lock, limit| {
         run(space, |section| lock.acquire(section, PATIENCE, limit)).unwrap()

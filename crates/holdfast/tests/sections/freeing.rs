@@ -7,8 +7,12 @@ use holdfast::collections::{Array, Barrier, Lock, Map, OrderedMap, Queue, Sharde
 use crate::*;
 
 fn await_emptiness(cluster: &Cluster) {
+    await_at_most(cluster, 0);
+}
+
+fn await_at_most(cluster: &Cluster, bytes: u64) {
     let deadline = Instant::now() + Duration::from_secs(60);
-    while cluster.status().used_bytes > 0 {
+    while cluster.status().used_bytes > bytes {
         assert!(Instant::now() < deadline, "{} bytes are still used", cluster.status().used_bytes);
         thread::sleep(Duration::from_millis(100));
     }
@@ -68,4 +72,37 @@ fn no_page_is_left_of_blocks_that_calls_have_freed() {
     thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(work)));
     space.run(|it| it.free(count)).unwrap();
     await_emptiness(&cluster);
+}
+
+/// So many blocks are freed by whole pages of the heap's entries, where no other block shares those.
+#[test]
+fn a_large_collection_leaves_no_page_and_spares_the_blocks_amid_it() {
+    let cluster = Cluster::start(1, HOMES);
+    let space = attach(&cluster);
+    space.set_timeout(std::time::Duration::from_secs(120));
+    let neighbour = |section: &mut Section| section.create(&7_i64);
+    let build = |section: &mut Section| {
+        let (map, mut neighbours) = (StringMap::<u64>::create(section, 0)?, Vec::new());
+        for key in 0..20_000 {
+            map.insert(section, &format!("{key:0400}"), &key)?;
+            if key % 5000 == 0 {
+                neighbours.push(neighbour(section)?);
+            }
+        }
+        Ok::<_, Error>((map, neighbours))
+    };
+    let (map, neighbours) = space.load(build).unwrap();
+    space.run(|section| map.destroy(section)).unwrap();
+    let free_the_rest = |section: &mut Section| {
+        assert_eq!(section.allocations()?.len(), neighbours.len());
+        for &it in &neighbours {
+            assert_eq!(section.load(it)?, 7);
+            section.destroy(it)?;
+        }
+        Ok::<_, Error>(())
+    };
+    space.run(free_the_rest).unwrap();
+    // The loads' root keeps its page.
+    await_at_most(&cluster, PAGE);
+    space.begin().unwrap().alloc_at(at(0), space.len_bytes() as usize).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use holdfast_wire::identity::TimelineId;
 use holdfast_wire::ids::Epoch;
-use holdfast_wire::space::Extent;
+use holdfast_wire::space::{Extent, LineMask, PageNo};
 use holdfast_wire::time::{Now, Time};
 
 use super::reading::covering;
@@ -104,6 +104,11 @@ impl<P: Port> Try<P> {
             writes.unsettled(extent) != 0
                 || writes.unsettled(covering(extent.into())) & !reads.read_lines(extent.page) == 0
         })
+    }
+
+    /// The lines of a page that the try has written to, since it last zeroed that.
+    pub fn written_lines(&self, page: PageNo) -> LineMask {
+        self.this.writes.page(page).map_or(0, |page| page.put_lines())
     }
 
     /// Whether the try has written, added or zeroed anything.

@@ -14,6 +14,7 @@ pub use scan::{Direction, range, walk};
 use self::node::Tree;
 use self::order::Key;
 use self::search::Part;
+use super::contents::Wanted;
 use super::handle::{Handle, Kind, invalid};
 use crate::{Addr, AsyncSection, Ptr, Result};
 
@@ -137,10 +138,10 @@ pub async fn get_many(
 
 /// Frees every node. It reads the whole map, so it conflicts with any section that changes it.
 pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
-    let contents = walk(section, map).await?;
+    let contents = scan::gather(section, map, Wanted::Allocations).await?;
     // A load's own blocks need not turn to zeros.
     section.store(Ptr::at(map.addr()), &0_u64)?;
-    contents.free(section).await
+    section.free_all(&contents.allocations).await
 }
 
 /// Fails if the map was destroyed.

@@ -8,11 +8,9 @@ use super::change::unsorted;
 use super::node::{Node, Tree, addr_of, compare, link_in};
 use super::order::{Key, after, before};
 use super::search::Part;
-use crate::collections::handle::{Contents, Handle};
+use crate::collections::contents::{Contents, WALK_STEP_BYTES, Wanted, append};
+use crate::collections::handle::Handle;
 use crate::{AsyncSection, Result};
-
-/// A walk fetches so much in each step.
-const WALK_STEP_BYTES: usize = 4 << 20;
 
 /// The order in which a range's entries come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +67,7 @@ pub async fn range(
         }
         entries.sort_unstable_by(in_order);
         wanted -= entries.len();
-        found.extend(entries.concat());
+        append(section, &mut found, &entries.concat())?;
         next = if is_ascending { after(&leaf.last) } else { before(&leaf.first) };
     }
     Ok(tree.decoded(found))
@@ -77,6 +75,10 @@ pub async fn range(
 
 /// Reads the whole map, a level at a time, and checks that every key and every node is where it belongs.
 pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> {
+    gather(section, map, Wanted::All).await
+}
+
+pub(super) async fn gather(section: &mut AsyncSection, map: &Handle, wanted: Wanted) -> Result<Contents> {
     let tree = Tree::of(map)?;
     section.time_each_step();
     let mut contents = Contents::default();
@@ -85,11 +87,15 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
         for step in std::mem::take(&mut expected).chunks(WALK_STEP_BYTES / tree.node_bytes) {
             section.prefetch(&Vec::from_iter(step.iter().map(|node| tree.whole(node.link)))).await?;
             for node in step {
-                contents.allocations.push(addr_of(node.link));
+                contents.add_allocation(section, addr_of(node.link))?;
                 let entries = tree.read_checked(section, node).await?;
                 match node.height {
-                    0 => contents.entries.extend(entries),
-                    _ => expected.extend(tree.children(node, &entries).ok_or_else(|| unsorted(node))?),
+                    0 => contents.add_entries(section, wanted, &entries)?,
+                    _ => append(
+                        section,
+                        &mut expected,
+                        &tree.children(node, &entries).ok_or_else(|| unsorted(node))?,
+                    )?,
                 }
             }
         }
