@@ -10,7 +10,8 @@ status: fixed
 **Cause.** From its eighth loss a section guessed nothing ahead, and claimed ahead only what its earlier tries had read. A try that lost early left it no such ground.
 
 **The fix.** From its second loss, when it may use no line without a claim, it claims the scan's whole window ahead. The rule of the eighth loss is gone.
+The first form of this fix asked for those lines as a prefetch does. A second model, trying to break it, found that the scan then failed on a dead home beyond its end. So the lines that no try has read are optional, and join the read set only when they are read.
 
-**Test.** `a_scan_is_read_ahead_however_often_its_section_has_lost`. It counted 16,384 round trips for 1 MiB, and allows 30.
+**Test.** `a_scan_is_read_ahead_however_often_its_section_has_lost`. It counted 16,384 round trips for 1 MiB, and allows 30. `a_scan_that_keeps_losing_needs_neither_the_home_nor_the_lines_beyond_its_end` has the rest.
 
-**Cost.** Such a section may claim up to twice what it has scanned, and at most 4 MiB, beyond the scan's end. A first or second try still claims nothing there.
+**Cost.** Such a section may claim up to twice what it has scanned, and at most 4 MiB, beyond the scan's end, so a writer there can wait for it. A first or second try still claims nothing there.

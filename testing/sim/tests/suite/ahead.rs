@@ -151,6 +151,29 @@ fn a_scan_is_read_ahead_however_often_its_section_has_lost() {
 }
 
 #[test]
+fn a_scan_that_keeps_losing_needs_neither_the_home_nor_the_lines_beyond_its_end() {
+    let (mut world, a, b) = stage_with(Setup::new(3, 2, 1));
+    let next_home = world.view().unwrap().home_of((START + RUN_BYTES) / PAGE_BYTES as u64);
+    let own = START + RUN_BYTES - PAGE_BYTES as u64;
+    let mut attempt = world.perform(a, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for _ in 0..3 {
+            get(&mut attempt, START).await.expect("its home is there");
+            attempt.fail(Failure::Conflict(Some(START)));
+            attempt.retry().await.expect("its home is there");
+        }
+        attempt
+    });
+    world.intercept(move |envelope| envelope.to == a && is_from_home(envelope, next_home));
+    let scanned = lines(own - START);
+    attempt =
+        world.perform(a, async move |_| sum(&mut attempt, scanned).await.map(|_| attempt).expect("it scans"));
+    write(&mut world, b, own, 1);
+    put(&mut attempt, START, 1);
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
+
+#[test]
 fn a_scan_does_not_flood_a_narrow_link() {
     let (mut world, a, _) = stage_with_cache(0);
     world.limp(&[a], Limp::Narrow(300_000));

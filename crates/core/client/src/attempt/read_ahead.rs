@@ -2,7 +2,7 @@
 //!
 //! Each further miss brings twice as much as the scan has covered, within a [`Window`] that follows the link. So what is wasted is
 //! bounded by what was used. A writing try gets only lines that nobody is using, and they join its read set only if it reads them.
-//! It takes no turn and no claim for a guess, and never waits for a lock, until its section has lost twice.
+//! It takes no turn and no claim for a guess until its section has lost twice, and never waits long for one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -172,7 +172,8 @@ impl<P: Port> Try<P> {
         lines
     }
 
-    /// Returns a writing try's questions for the lines ahead. One that must claim adds them to `claimed` instead.
+    /// Returns a writing try's questions for the lines ahead. One that must claim adds to `claimed` those that its section has read
+    /// before. It may never come to the others, so it does without any that do not come soon.
     pub(super) fn ask_ahead_of_scan(
         &mut self,
         subscriber: &mut Option<Subscriber>,
@@ -184,14 +185,18 @@ impl<P: Port> Try<P> {
         }
         let (cache, mut by_home) = (&self.this.slot_map.cache, BTreeMap::<HomeId, Vec<Lines>>::new());
         *subscriber = subscriber.filter(|_| cache.has_room(ahead.len() * PAGE_BYTES));
-        let subscriber = *subscriber;
+        let (subscriber, mut unread) = (*subscriber, Extents::new());
         for Lines { page, mask } in ahead {
             let home = self.this.slot_map.home_of(page);
             let missing =
                 mask & self.this.writes.unsettled(Extent::whole(page)) & !self.this.reads.fetched(page).0;
-            let known = Lines { page, mask: missing & self.history.to_claim_ahead(page) };
+            let known = Lines { page, mask: missing & self.history.scanned_and_to_claim(page) };
             claimed.extend(known.extents());
             let guessed = Lines { page, mask: missing & !known.mask & !self.history.contended_lines(page) };
+            if !self.history.takes_extras() {
+                unread.extend(guessed.extents());
+                continue;
+            }
             // Without a notice that reaches the try, the cache's lines would each cost a round trip.
             let mask = match cache.lines.noticed(home) >= self.least_cached_time() {
                 true => cache.lines.lacking(home, guessed),
@@ -213,7 +218,8 @@ impl<P: Port> Try<P> {
                 )
             })
         });
-        questions.collect()
+        let claims = self.reads_of(&unread, |lines| self.latest(self.history.claim(lines)), Vec::new());
+        questions.chain(claims.into_iter().map(|read| Question { optional: true, ..read })).collect()
     }
 
     /// Call with the answers of each fetch.
