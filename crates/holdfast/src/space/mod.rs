@@ -416,7 +416,7 @@ impl Space {
             ),
             Failure::Unknown => Error::Unknown,
             Failure::Invalid(why) => Error::Invalid(why.into()),
-            Failure::NoSpace => Error::NoSpace("a home's memory or disk is full; free something or make room, then try again".into()),
+            Failure::NoSpace => Error::NoSpace("a home's memory or disk is full, of data or of past sections' outcomes; `holdfast status` says which, and what makes room".into()),
         }
     }
 }
@@ -434,6 +434,7 @@ fn config(cluster: &ClusterFile, options: &Options, size: &Arc<SpaceSize>) -> Co
     let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.nodes())).flatten();
     Config {
         added: cluster.added.clone(),
+        removed: cluster.removed.clone(),
         size: size.clone(),
         purpose: options.purpose,
         tries_in_flight: options.tries_in_flight,

@@ -101,6 +101,8 @@ pub struct World {
     pub oracle: Option<Oracle>,
     /// The added nodes that a new program's cluster file lists.
     filed: Vec<NodeInfo>,
+    /// And those that it lists as removed.
+    filed_as_removed: Vec<NodeId>,
     /// What the world was made from. A change affects the processes that start afterwards.
     pub setup: Setup,
     /// The source of all chance. Drawing from it changes the rest of the run.
@@ -274,6 +276,7 @@ impl World {
             is_salvage: false,
             oracle: Some(Oracle::new()),
             filed: Vec::new(),
+            filed_as_removed: Vec::new(),
         };
         world.nodes().for_each(|node| world.start(node));
         world

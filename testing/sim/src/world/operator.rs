@@ -201,6 +201,13 @@ impl World {
         config.note.clone_from(&self.machines[config.id as usize].note);
     }
 
+    /// Programs get the cluster file as the last change of the nodes has left it.
+    pub fn renew_cluster_file(&mut self) {
+        let view = self.view().expect("the root has a leader").clone();
+        self.filed = view.nodes[self.setup.layout.nodes.len()..].to_vec();
+        self.filed_as_removed = self.nodes().filter(|&node| view.node_ids().all(|it| it != node)).collect();
+    }
+
     /// Programs get a new cluster file if theirs lists no node that is still part of the cluster.
     pub fn renew_a_useless_cluster_file(&mut self) {
         let (first, Some(view)) = (self.setup.layout.nodes.len(), self.view()) else { return };

@@ -60,6 +60,27 @@ fn a_program_finds_the_cluster_through_a_removed_node_that_has_lost_its_disk() {
     assert_eq!(read(&mut world, late, [X]), Ok([7]));
 }
 
+/// The cluster has grown and shrunk again, and the machines that it has given up are switched off.
+#[test]
+fn programs_with_the_current_file_wait_for_no_removed_node() {
+    let mut setup = Setup::new(6, 2, 3);
+    setup.layout.cells = 2;
+    let (mut world, ..) = stage_with(setup);
+    let added = Vec::from_iter(6..46);
+    resize(&mut world, added.len(), &[]);
+    assert!(world.run_until(10 * SECOND, |world| world.view().is_some_and(|view| view.nodes.len() == 46)));
+    world.run_for(SECOND);
+    resize(&mut world, 0, &added);
+    await_removal(&mut world, &added);
+    added.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    world.renew_cluster_file();
+    for _ in 0..12 {
+        let peer = world.attach();
+        assert!(world.run_until(SECOND / 2, |world| world.epoch_of(peer).is_some()), "it has not attached");
+    }
+}
+
 fn assert_one_away_at_most(world: &World) {
     for (group, replicas) in world.replicas() {
         let members = replicas[0].1.members.voters.len();

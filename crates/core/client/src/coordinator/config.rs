@@ -17,6 +17,8 @@ pub struct Config {
     pub size: Arc<SpaceSize>,
     /// The nodes that were added since, as far as the cluster file tells.
     pub added: Vec<NodeInfo>,
+    /// Those that were removed, likewise. They are tried last, since their machines may be switched off.
+    pub removed: Vec<NodeId>,
     /// For the operator: host, program and process id.
     pub name: String,
     // None by default. `holdfast::Options` says what a fixed limit gains, and when to set one. See journal/decisions/contention.md.
@@ -50,6 +52,7 @@ impl Config {
             size: Arc::new(SpaceSize::new(&layout, |_| Reserved::All)),
             layout,
             added: Vec::new(),
+            removed: Vec::new(),
             purpose: Purpose::Program,
             name,
             tries_in_flight: None,

@@ -10,7 +10,7 @@
 //!
 //! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,6 +79,8 @@ pub struct Membership {
     has_resigned: bool,
     /// How many nodes it has asked in its search.
     searched: usize,
+    /// By the cluster file.
+    removed: BTreeSet<NodeId>,
     /// By this the root knows a reader whose key has changed. It is drawn when first needed.
     secret: Option<u64>,
     /// The last epoch whose secret the root has.
@@ -102,6 +104,7 @@ impl Membership {
         name: String,
         purpose: Purpose,
         fence_after: Duration,
+        removed: BTreeSet<NodeId>,
         shared: Arc<Shared>,
         now: Now,
     ) -> Membership {
@@ -126,6 +129,7 @@ impl Membership {
             clocks: BTreeMap::new(),
             has_resigned: false,
             searched: 0,
+            removed,
             secret: None,
             proved: 0,
             beaten_at: now,
@@ -419,16 +423,18 @@ impl Membership {
         self.proved = self.proved.max(epoch);
     }
 
-    /// The newest nodes first, since they are the likeliest to be left.
+    /// The newest nodes first, since they are the likeliest to be left. Those that were removed come last.
     fn search_for_cluster(&mut self, request: &RootRequest, clock: &Clock, router: &mut Router) {
         if self.last_epoch != 0 || clock.since(self.heard_any_node_at) < clock.timers().outage {
             return;
         }
         let count = router.view().nodes.len();
+        let mut nodes = Vec::from_iter((0..count as NodeId).rev());
+        nodes.sort_by_key(|node| self.removed.contains(node));
         for _ in 0..count.div_ceil(BEATS_PER_SEARCH).min(MOST_DIALS_PER_BEAT) {
-            let node = count - 1 - self.searched % count;
+            let node = nodes[self.searched % count];
             self.searched += 1;
-            router.outbox.send_past_cells(node as NodeId, Message::ToRoot(request.clone()));
+            router.outbox.send_past_cells(node, Message::ToRoot(request.clone()));
         }
     }
 
