@@ -2,8 +2,6 @@
 import threading
 from lab import *
 
-KNOWN = ("size-before-room", "HF_NO_SPACE")
-RACE = True
 GIB = 1 << 30
 
 

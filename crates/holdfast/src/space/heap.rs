@@ -87,12 +87,17 @@ impl AsyncSection {
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
         self.ask_postponed().await?;
         let OneCall { section, .. } = &mut OneCall::begin(self);
+        let heap_bytes = section.space().0.size.heap_bytes();
         if let Some(start) = section.alloc_block(len as u64, near).await? {
             section.check_block(start, len as u64, Checks::note_alloc)?;
             section.attempt.note_new_block(start, len as u64);
             return Ok(Addr::at_offset(start));
         }
         let space_bytes = section.space().len_bytes();
+        // The space is growing, and blocks may go into the new part as soon as every program knows of it.
+        if heap_bytes < space_bytes && len as u64 <= space_bytes && section.in_executor.is_none() {
+            return Err(section.fail(Error::Conflict(None)));
+        }
         // If that frees anything, the books that the try has read change, and so it is retried.
         if section.load.is_none() && len as u64 <= space_bytes {
             section.reclaim_room().await;
