@@ -23,7 +23,7 @@ It showed at `0613cb58` in two plain runs of two, and in `holdfast chaos --seed 
 
 **Test.** `starts::a_node_whose_homes_have_each_freed_a_little_starts_in_the_memory_for_what_is_left`, in the simulator's `bounds`, and `the_allocator_reserves_little_beside_large_blocks_of_many_sizes`, in `commands/memory.rs`. Each fails without its fix.
 
-**Cost.** More checkpoints after frees that are spread over many homes, each smaller than what its home has freed. A build that does not read `.cargo/config.toml`, as by `cargo install --git`, has the slack again.
+**Cost.** More checkpoints after frees that are spread over many homes, each smaller than what its home has freed. A build that does not read `.cargo/config.toml`, as by `cargo install --git`, [avoids the slack in a slower way](installed-node-exceeds-limit.md).
 The allocator's flag cost no speed that showed, in three short runs each of `holdfast bench rewrite` on six nodes: 32,300 to 33,100 sections a second without it, and 32,900 to 34,600 with it. With `--whole-pages` it was 3,570 to 4,570, and 4,020 to 4,310.
 
 **Afterwards.** No node has exited since, in four runs of `long-doubt` with up to a million commits, and none passed 172 MiB. The command above passed on cores of its own, and so did the four faults that follow `long-doubt`.

@@ -7,6 +7,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CString, OsString, c_char, c_int, c_long};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -94,26 +95,41 @@ fn checked(block: *mut u8) -> *mut u8 {
     block
 }
 
+/// `cargo install` does not read `.cargo/config.toml`, and mimalloc then gives each thread 4 MiB for every size class in this range.
+/// A block that is aligned so far gets a mapping of its own instead.
+#[inline]
+fn apart(layout: Layout) -> Layout {
+    const HAS_SETTINGS: bool = option_env!("HOLDFAST_ALLOCATOR_IS_SET").is_some();
+    const SIZES: RangeInclusive<usize> = 80 << 10..=512 << 10;
+    match !HAS_SETTINGS && SIZES.contains(&layout.size()) {
+        true => layout.align_to(128 << 10).unwrap_or(layout),
+        false => layout,
+    }
+}
+
 pub struct Allocator;
 
-// SAFETY: every call is passed on unchanged, and its result is returned unchanged or not at all.
+// SAFETY: every call is passed on with at least its alignment, and its result is returned unchanged or not at all. mimalloc knows
+// each block's size by itself, and takes from the layout only how a new one is to be aligned.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: by the caller's promise.
-        checked(unsafe { MiMalloc.alloc(layout) })
+        checked(unsafe { MiMalloc.alloc(apart(layout)) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: by the caller's promise.
-        checked(unsafe { MiMalloc.alloc_zeroed(layout) })
+        checked(unsafe { MiMalloc.alloc_zeroed(apart(layout)) })
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         // SAFETY: by the caller's promise.
-        checked(unsafe { MiMalloc.realloc(block, layout, bytes) })
+        checked(unsafe {
+            MiMalloc.realloc(block, apart(Layout::from_size_align_unchecked(bytes, layout.align())), bytes)
+        })
     }
 
     #[inline]
