@@ -45,3 +45,14 @@ The larger disk so no longer gathers all homes, and none of the twelve old runs 
 Among equal disks it still takes luck. With `HOLDFAST_SIM_RESEED` at 1 and 5, of 1 to 5, `room::a_section_over_all_homes_is_not_left_in_doubt_there` ended with `Unknown` too. Those runs were not traced.
 
 The section can also miss many rounds of checkpoints in a row. Under two of twelve other seeds, `room::a_section_over_all_homes_is_not_passed_over_at_each_trimming_of_the_logs` had gaps of 107 and 123 s between two commits, and so failed. We have not traced why.
+
+## Two more cures that lost
+Each was run on the staged tests under three seeds.
+
+| change | ends in doubt | passed over |
+|---|---|---|
+| none | among equal disks under one seed, beside a larger disk under all | under one seed |
+| A leader wants room for the parts that it will get as a follower too. | only beside a larger disk, under all | under two |
+| That, and a follower says when its log is full. A leader takes no write while those with room are no quorum. | never | under two |
+
+Both keep the section out of doubt by refusing it more often. It would need a place in line at the followers' logs too.

@@ -324,12 +324,10 @@ fn on_disks_that_the_data_has_filled_only_new_pages_are_refused() {
     fill_the_disks_and_reuse_half(1);
 }
 
-/// Few runs show it.
+/// In about one run of five the second try comes while the first still holds its pages.
 #[test]
-fn nor_is_freed_room_refused_to_a_second_try() {
-    holdfast_known::known_race("freed-room-refused", "Err(NoSpace)", || {
-        fill_the_disks_and_reuse_half(1 | 6 << 40)
-    });
+fn freed_room_is_not_refused_to_a_second_try() {
+    (2..12).for_each(|nth| fill_the_disks_and_reuse_half(1 | nth << 40));
 }
 
 fn fill_the_disks_and_reuse_half(seed: u64) {
@@ -393,12 +391,10 @@ fn entries_that_wait_for_their_flush_count_against_the_room() {
     outrun_the_checkpoints(1 | 4 << 40, &SLOW_DISKS);
 }
 
-/// About one run in 300 shows it.
+/// In these runs a node whose log had just been trimmed once took on an entry that was larger than all its room.
 #[test]
-fn nor_does_it_leave_a_replica_behind() {
-    holdfast_known::known_race("backlog-leaves-replica-behind", STAYS_BEHIND, || {
-        outrun_the_checkpoints(1 | 40 << 40, &[(2, 10_000)])
-    });
+fn a_backlog_leaves_no_replica_behind() {
+    [0, 40, 88].into_iter().for_each(|nth| outrun_the_checkpoints(1 | nth << 40, &[(2, 10_000)]));
 }
 
 const STAYS_BEHIND: &str = "a replica stays behind";

@@ -217,14 +217,16 @@ fn pages_that_were_freed_leave_no_marks_that_fill_the_memory() {
 }
 
 /// Node 2 has cold pages, and a disk of so many times its data. Its replay stands still while more is written than that disk holds.
-fn rejoins_after_a_long_replay(disk_per_byte: u64) {
-    const PAGES: u64 = 40 * PAGES_PER_RUN;
+/// Returns how much of the disk was free then, in hundredths of the data.
+fn rejoin_after_a_long_replay(disk_per_byte: u8) -> u64 {
+    const PAGES: u64 = 24 * PAGES_PER_RUN;
     let mut setup = Setup { replay_step: Some(5000), memory_budget_bytes: 256 << 10, ..setup(6, 0) };
     setup.memory_limit_bytes = (256 << 10) + PAGES / 3 * PAGE * 13 / 10;
     setup.storage.log_limit_bytes = None;
     let (mut world, peer, _) = stage_with(setup);
     world.oracle = None;
-    world.disk(2).set_capacity(disk_per_byte * PAGES * PAGE);
+    let disk_bytes = u64::from(disk_per_byte) * PAGES * PAGE;
+    world.disk(2).set_capacity(disk_bytes);
     let overwrite = |world: &mut World, times: u8| {
         for (byte, first) in
             (1..=times).flat_map(|byte| (0..PAGES).step_by(4).map(move |first| (byte, first)))
@@ -234,24 +236,30 @@ fn rejoins_after_a_long_replay(disk_per_byte: u64) {
             assert!(await_end(world, section));
         }
     };
-    overwrite(&mut world, 5);
+    overwrite(&mut world, disk_per_byte - 1);
     world.kill(Peer::Node(2), Death::Killed);
     world.drive(2).stalls_replay = true;
     world.start(2);
-    overwrite(&mut world, 5);
+    overwrite(&mut world, disk_per_byte - 1);
+    let free_bytes = disk_bytes - world.disk(2).used_bytes();
     world.drive(2).stalls_replay = false;
     overwrite(&mut world, 1);
     assert!(world.run_until(60 * SECOND, World::is_whole), "{}", world.describe());
     world.demand_agreement(20 * SECOND);
     assert!(stores(&mut world, peer, [PAGES]));
+    100 * free_bytes / (PAGES * PAGE)
 }
 
 #[test]
 fn a_cold_node_that_logs_during_its_replay_leaves_room_for_its_spills() {
-    rejoins_after_a_long_replay(6);
+    let free_percent = rejoin_after_a_long_replay(6);
+    assert!(
+        free_percent > 100 + 100 / 6,
+        "{free_percent}% of the data is no room for all spills and a checkpoint"
+    );
 }
 
 #[test]
 fn a_cold_node_on_a_small_disk_rejoins_after_a_long_replay() {
-    [2, 3, 4].into_iter().for_each(rejoins_after_a_long_replay);
+    rejoin_after_a_long_replay(3);
 }

@@ -744,7 +744,9 @@ impl<S> Host<S> {
         let margin_bytes = if taker == Taker::Writer { slack_bytes } else { slack_bytes / 4 };
         let left_bytes = self.log_room_bytes(disk) - margin_bytes;
         // The cost of an entry is its worst case. If there is nothing to wait for, that must not keep it out for ever.
-        let fits_now = cost_bytes <= left_bytes || (disk.is_trimmed && growth_bytes < left_bytes);
+        // But it must fit the log, or the base that would trim that would wait behind it.
+        let least_bytes = growth_bytes + (entry_bytes * disk.nodes) as i64;
+        let fits_now = cost_bytes <= left_bytes || (disk.is_trimmed && least_bytes < left_bytes);
         if self.room.wanted.is_none_or(|(bytes, _)| bytes as i64 <= left_bytes) || disk.is_trimmed {
             self.room.is_closed = false;
         }

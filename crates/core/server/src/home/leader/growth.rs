@@ -212,11 +212,11 @@ impl Growth {
             }
             _ if !self.keeps_to_limit(appetite.patch_bytes, cx) => return Err(Refusal::Stale),
             // A program that has just freed memory counts on having it.
-            true => self
-                .take(appetite.new_pages, bytes, Some(prepare), self.claim(tries, pages), leadership, cx)
-                .map_err(
+            true => {
+                self.take(appetite.new_pages, bytes, Some(prepare), (tries, pages), leadership, cx).map_err(
                     |shortage| if pages.footprint().is_shrinking { Shortage::Passing } else { shortage },
-                ),
+                )
+            }
             false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
         };
         match taken {
@@ -259,9 +259,8 @@ impl Growth {
         leadership: &Leadership,
         cx: &mut Host,
     ) -> bool {
-        let claim = self.claim(tries, pages);
         let has_room = !leadership.out_of_room
-            && self.take(most_pages_in(part), part.bytes.len(), None, claim, leadership, cx).is_ok();
+            && self.take(most_pages_in(part), part.bytes.len(), None, (tries, pages), leadership, cx).is_ok();
         if has_room {
             self.arriving_pages += most_pages_in(part);
         }
@@ -277,17 +276,21 @@ impl Growth {
         new_pages: u64,
         bytes: usize,
         prepare: Option<&Prepare>,
-        before: Claim,
+        (tries, store): (&Tries, &PageStore),
         leadership: &Leadership,
         cx: &mut Host,
     ) -> Result<(), Shortage> {
         let section = prepare.map(|prepare| prepare.age);
+        let before = self.claim(tries, store);
         let pages = before.pages + new_pages;
         if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
             let in_vain = self.wish.take_if(|wish| wish.pages > quota.most_pages);
             if pages > quota.most_pages {
-                // The quota may be this low only because of what that section wants at other homes.
-                if in_vain.is_some_and(|wish| wish.section != section) {
+                // The quota may be this low only because of what that section wants at other homes. Or this one's last try may
+                // still hold its pages.
+                if in_vain.is_some_and(|wish| wish.section != section)
+                    || pages - tries.fleeting_pages() <= quota.most_pages
+                {
                     return Err(Shortage::Passing);
                 }
                 if prepare.is_some() {

@@ -181,6 +181,11 @@ impl Tries {
         self.open.len()
     }
 
+    /// The part of the new pages that is held for tries which are not in doubt, and so are about to be decided.
+    pub fn fleeting_pages(&self) -> u64 {
+        self.iter().filter(|(_, open)| open.settling.is_none()).map(|(_, open)| open.new_pages).sum()
+    }
+
     pub fn new_pages(&self) -> u64 {
         self.new_pages
     }
