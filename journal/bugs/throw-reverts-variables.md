@@ -15,6 +15,6 @@ With or without that call, an exception is refused if it has a pointer into what
 
 **Cost.** A program of 0.4.0 that counted on the reverting needs that one line. So does one that only reuses an outer scratch buffer. Each block that a section allocates in the space takes 16 more bytes until it ends.
 
-**What stays.** A pointer that was put into a container before the `throw` began, and moved into the exception, is not seen. Nor is one to an unchanged field of an outer object that reverts on request.
+**What stays.** A pointer that was put into a container before the `throw` began [is not seen](thrown-list-dangles.md). One to an unchanged field of an outer object stays valid, though the object's other fields revert on request.
 
 **Tests.** `outer_variables_revert_only_on_request` and `one_that_points_to_what_is_undone_becomes_invalid`, in [throws.cpp](../../crates/ffi/tests/programs/cpp/containers/throws.cpp). The earlier tests of the reverting now ask for it.

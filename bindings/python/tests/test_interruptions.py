@@ -241,6 +241,14 @@ def test_the_body_of_an_interruption_may_begin_no_section(space, name, interrupt
     assert read(space, name) == 0
 
 
+@pytest.mark.xfail(strict=True, reason="py-unmarked-interruptions: its frame looks like a call of the body")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_finalizer_of_another_name_may_run_a_section_within_a_call(space, name):
+    leases = [lease(lambda: space.run(increase, name))]
+    space.run(lambda _: leases.clear())
+    assert read(space, name) == 1
+
+
 def test_a_handler_that_the_body_calls_itself_is_part_of_it(space, name):
     def save(*_):
         space.run(increase, name)

@@ -105,6 +105,13 @@ fn an_edit_of_a_comparison_that_concerns_few_keys_is_refused() {
 }
 
 #[test]
+fn an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone() {
+    known_issue("thrown-list-dangles", "is_dangling", || {
+        run_limit("an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone")
+    });
+}
+
+#[test]
 fn plain_sections_use_maps_and_queues() {
     run_in_each_build("collections");
 }

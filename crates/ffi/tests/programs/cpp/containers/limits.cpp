@@ -88,6 +88,21 @@ static void an_edit_of_a_comparison_that_concerns_few_keys_is_refused() {
   CHECK(!has_missed);
 }
 
-MAIN(CASE(an_edit_of_a_comparison_that_concerns_few_keys_is_refused),
+static void an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone() {
+  plain::use(ours());
+  bool is_dangling = false;
+  try {
+    atomically([] {
+      std::vector<long *> loads{new (plain::shared) long(7)};
+      throw std::move(loads);
+    });
+  } catch (const holdfast::Invalid &) {
+  } catch (const std::vector<long *> &) {
+    is_dangling = true;
+  }
+  CHECK(!is_dangling);
+}
+
+MAIN(CASE(an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone), CASE(an_edit_of_a_comparison_that_concerns_few_keys_is_refused),
      CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
      CASE(a_debug_build_refuses_a_step_into_the_next_block), CASE(what_a_committed_section_printed_outlasts_its_process))
