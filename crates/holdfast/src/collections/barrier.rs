@@ -107,7 +107,6 @@ pub async fn wait(
     timeout: Duration,
 ) -> Result<bool> {
     let queue = &queue_of(barrier)?;
-    let timeout = section.time_left(timeout);
     let (_, open) = rank_and_round(section, queue, member).await?;
     // A member that has passed the last round and ended takes nothing from those who are slower.
     if round < open {
@@ -116,6 +115,7 @@ pub async fn wait(
     expect_unbroken(section, queue).await?;
     expect_begun(round, open)?;
     claims::patrol(section, queue);
+    let timeout = section.time_left((barrier.addr(), round), timeout);
     if !timeout.is_zero() && section.wait_for_change(timeout).await? {
         return Err(Error::Conflict(None));
     }

@@ -105,8 +105,9 @@ pub(super) async fn await_entry(
     queue: &Handle,
     timeout: Duration,
 ) -> Result<Option<Shard>> {
-    let timeout = section.time_left(timeout);
-    let is_idle = !timeout.is_zero() && section.is_plain_and_unchanged();
+    let timeout = section.time_left((queue.addr(), 0), timeout);
+    let may_wait = !timeout.is_zero();
+    let is_idle = may_wait && section.is_plain_and_unchanged();
     // A forked child's try has failed, and must take no lock.
     section.check()?;
     let space = (is_idle && section.is_blocking).then(|| section.space().clone());
@@ -118,6 +119,9 @@ pub(super) async fn await_entry(
     if let Some(index) = search(section, queue, is_idle && queue.count > SCAN_GROWTH).await? {
         if let Some(place) = &mut place {
             place.has_found_entry = true;
+        }
+        if may_wait {
+            section.stop_waiting();
         }
         return Ok(Some(Shard::of(queue, index)));
     }
