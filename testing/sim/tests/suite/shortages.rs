@@ -9,6 +9,7 @@ use holdfast_wire::ids::TryId;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::room::Fullness;
 use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_wire::view::orders::Step;
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{NodeId, Peer};
 use rand::rngs::SmallRng;
@@ -75,7 +76,7 @@ fn sections_whose_new_pages_fit_only_one_after_the_other_all_commit() {
     }
 }
 
-/// One program stores, overwrites and frees at random, on nodes of random sizes.
+/// One program stores, overwrites and frees at random, on nodes of random sizes. Now and then it fills the books, or the space grows.
 fn run_alone(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let warm_pages = spread(rng, 60, 400);
@@ -83,7 +84,18 @@ fn run_alone(seed: u64) {
     setup.page_in_delay = setup.page_in_delay.filter(|_| rng.random_ratio(3, 4));
     let (mut world, peer, _) = stage_with_seed(setup, seed);
     world.oracle = None;
-    for _ in 0..24 {
+    if rng.random_ratio(1, 3) {
+        let disk_bytes = spread(rng, 2 * warm_pages, 12 * warm_pages) * PAGE + (1 << 20);
+        world.nodes().for_each(|node| world.disk(node).set_capacity(disk_bytes));
+    }
+    let fills_books_at = rng.random_range(0..72);
+    for step in 0..24 {
+        if step == fills_books_at {
+            take_ids(&mut world, peer, 300);
+        } else if rng.random_ratio(1, 24) {
+            let view = world.view().unwrap().clone();
+            world.order(&view, vec![Step::Grow((2 + step) << 40)]);
+        }
         let (first, count) = (rng.random_range(0..8 * warm_pages), spread(rng, 4, 3 * warm_pages));
         let stride = [1, 1, 1, 3, PAGES_PER_RUN][rng.random_range(0..5)];
         if rng.random_ratio(1, 5) {
@@ -94,7 +106,10 @@ fn run_alone(seed: u64) {
     }
     assert!(frees(&mut world, peer, 0..64 * warm_pages));
     world.run_for(6 * SECOND);
-    assert!(stores(&mut world, peer, 0..warm_pages / 4), "an empty cluster has no room");
+    assert!(
+        stores(&mut world, peer, 0..warm_pages / if fills_books_at < 24 { 16 } else { 4 }),
+        "an empty cluster has no room"
+    );
 }
 
 #[test]
@@ -107,28 +122,37 @@ fn with_no_rival_and_no_fault_a_section_commits_or_is_refused() {
 /// Each of three homes has its first page.
 const HELD: [PageNo; 3] = [0, PAGES_PER_RUN, 2 * PAGES_PER_RUN];
 
-/// Sections take their ids until one is refused. Returns the first id.
-fn take_ids_until_refused(world: &mut World, peer: Peer) -> TryId {
+/// Thirty threads each commit so many sections that take their ids, or until one is refused. Returns the ids of each thread.
+fn take_ids(world: &mut World, peer: Peer, most: usize) -> Vec<Vec<TryId>> {
     let threads = (0..30).map(|nth: u64| {
         world.spawn(peer, async move |program| {
             let mut ids = Vec::new();
             let add = async |it: &mut Try<Program>| {
                 it.add(HELD[nth as usize % 3] * PAGE + 64 * nth, 1).map(|()| it.id())
             };
-            while ids.len() < 1000 {
+            while ids.len() < most {
                 match run(&program, Mode::Writing, add).await {
                     Ok(id) => ids.push(id),
-                    Err(failure) => return (ids[0], Some(failure)),
+                    Err(Failure::NoSpace) => break,
+                    Err(failure) => panic!("{failure:?}"),
                 }
             }
-            (ids[0], None)
+            ids
         })
     });
     let threads = Vec::from_iter(threads);
-    assert!(world.run_until(20 * SECOND, |_| threads.iter().all(Job::is_done)), "they are never refused");
-    let ends = Vec::from_iter(threads.into_iter().map(|thread| world.finish(thread)));
-    assert!(ends.iter().all(|&(_, failure)| failure == Some(Failure::NoSpace)), "{ends:?}");
-    ends[0].0
+    assert!(
+        world.run_until(20 * SECOND, |_| threads.iter().all(Job::is_done)),
+        "they neither commit nor are refused"
+    );
+    threads.into_iter().map(|thread| world.finish(thread)).collect()
+}
+
+/// Returns the first id.
+fn take_ids_until_refused(world: &mut World, peer: Peer) -> TryId {
+    let ids = take_ids(world, peer, 1000);
+    assert!(ids.iter().all(|ids| (1..1000).contains(&ids.len())), "some are never refused, or always");
+    ids[0][0]
 }
 
 fn assert_serves(world: &mut World, resident: Peer) {

@@ -5,6 +5,8 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::OnceLock;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::Evidence;
@@ -27,6 +29,8 @@ pub const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
 const STEPS_OF_GRACE: u32 = 2;
 const BLOCK_BITS: u64 = 512;
+/// The weight of any packed ledger allows for so much.
+const USUAL_PACKED_BYTES: usize = 64;
 /// The room for commits that is kept however few there are.
 const LEAST_RECORDS: usize = 1 << 14;
 
@@ -233,7 +237,7 @@ impl Salts {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
     /// Those of ended epochs whose day is not over, each with its steps. They are seldom asked about, and a tenth as large encoded.
@@ -243,12 +247,34 @@ pub struct Ledgers {
     spent: Bounds,
     /// Apart from the ledgers, since there may be too many to unpack for each question.
     salts: Salts,
+    /// What the packed ledgers take beyond the usual, mostly for the bits of a busy program's last minutes. Unset once they have changed.
+    #[serde(skip)]
+    excess_bytes: OnceLock<usize>,
+}
+
+/// Only what is stored, since the golden bytes pin this text.
+impl fmt::Debug for Ledgers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Ledgers { by_epoch, resting, dormant, spent, salts, excess_bytes: _ } = self;
+        f.debug_struct("Ledgers")
+            .field("by_epoch", by_epoch)
+            .field("resting", resting)
+            .field("dormant", dormant)
+            .field("spent", spent)
+            .field("salts", salts)
+            .finish()
+    }
 }
 
 impl Ledgers {
     pub fn weight(&self) -> Weight {
+        let excess_bytes = *self.excess_bytes.get_or_init(|| {
+            let packed = self.resting.values().map(|(_, packed)| packed).chain(self.dormant.values());
+            packed.map(|it| it.peek().len().saturating_sub(USUAL_PACKED_BYTES)).sum()
+        });
         Weight::of(self.by_epoch.len(), 1300, 64)
             + Weight::of(self.resting.len() + self.dormant.len(), 100, 32)
+            + Weight::of(excess_bytes, 1, 1)
             + self.spent.weight()
             + self.salts.weight()
     }
@@ -304,9 +330,11 @@ impl Ledgers {
     fn ledger(&mut self, epoch: Epoch) -> &mut Ledger {
         self.by_epoch.entry(epoch).or_insert_with(|| {
             if let Some((steps_since_end, packed)) = self.resting.remove(&epoch) {
+                self.excess_bytes.take();
                 return Ledger { steps_since_end, ..Ledger::unpack(&packed) };
             }
             if let Some(packed) = self.dormant.remove(&epoch) {
+                self.excess_bytes.take();
                 return Ledger::unpack(&packed);
             }
             let forgotten = Serials::below(self.spent.get(epoch));
@@ -360,6 +388,7 @@ impl Ledgers {
     }
 
     pub fn expire(&mut self, expiry: &Expiry) {
+        self.excess_bytes.take();
         self.by_epoch.retain(|&epoch, _| !expiry.covers(epoch));
         self.resting.retain(|&epoch, _| !expiry.covers(epoch));
         self.dormant.retain(|&epoch, _| !expiry.covers(epoch));
@@ -371,6 +400,7 @@ impl Ledgers {
     /// Every epoch below `next_epoch` that is not `live` has ended.
     pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
         let has_ended = |epoch| epoch < next_epoch && !live.contains(&epoch);
+        self.excess_bytes.take();
         self.resting.retain(|&epoch, (steps, packed)| {
             let is_due = *steps == STEPS_TO_FORGET;
             if is_due {
@@ -570,6 +600,20 @@ mod tests {
         ledgers.close(2, 7);
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Forgotten));
         assert_eq!(ledgers.outcome(1, 0), None, "the older epoch is still live");
+    }
+
+    #[test]
+    fn the_bits_of_a_busy_program_count_until_they_are_forgotten() {
+        const TRIES: u64 = 800_000;
+        let mut ledgers = Ledgers::default();
+        (0..TRIES).for_each(|serial| ledgers.commit(1, serial));
+        let ended = Serials::below(TRIES);
+        ledgers.acknowledge(&Acks { epoch: 1, ended, expired: Serials::default(), doubted: [].into() });
+        ledgers.weight();
+        ledgers.age(&[], 2);
+        assert!(ledgers.weight().memory_bytes > TRIES / 8, "{:?}", ledgers.weight());
+        pass_a_day(&mut ledgers, 2);
+        assert!(ledgers.weight().memory_bytes < 2000, "{:?}", ledgers.weight());
     }
 
     #[test]
