@@ -10,7 +10,7 @@ status: fixed
 **Cause.** The field raised the struct's alignment from 4 to 8, which moved it by four bytes while the tuple kept its size. A tuple is opaque, and layouts recorded alignments only above 8. An `alignas(8)` or a change of packing passed likewise.
 
 **Fix.** A tuple's layout has its elements' `alignments`, and the comparison works out their offsets. A class that `holdfast::Opaque` describes has them too, and there any change is refused, since nothing says where its parts lie.
-If either layout is from 0.4.0 or earlier, the alignments of both are inferred from their fields. So an unchanged program always opens its root. An `alignas` of 8 or less shows only once the root has been set or recorded by this release.
+If either layout is from 0.4.0 or earlier, the alignments of both are inferred from their fields. A root that builds of 0.4.0 share already [stays open to them](aligned-struct-refused.md). An `alignas` of 8 or less shows only once the root has been set or recorded by this release.
 
 | option not taken | why not |
 |---|---|

@@ -177,6 +177,18 @@ fn a_field_is_recorded_for_each_root_of_that_name_that_an_old_build_makes_later(
 }
 
 #[test]
+fn a_field_that_no_root_has_taken_bars_no_old_build() {
+    let (_cluster, space) = start(1);
+    record::<with_cost::Shop>(&space).unwrap();
+    space.run(|section| section.record_layout::<with_float::Job>("job")).unwrap();
+    space.run(|section| section.record_layout::<with_price::Job>("job")).unwrap();
+    space.run(|section| section.root_or_create("job", |_| Ok(first::Job::zeroed()))).unwrap();
+    open::<first::Shop>(&space).unwrap();
+    space.run_read_only(|section| section.root::<first::Job>("job")).unwrap();
+    space.run_read_only(|section| section.root::<with_price::Job>("job")).unwrap_err();
+}
+
+#[test]
 fn recording_erases_nothing_that_another_program_has_stored() {
     let (_cluster, space) = start(1);
     let state = |marks: &str| format!(r#"{{"version":1,"types":[{{"kind":"signed","size":4{marks}}}]}}"#);

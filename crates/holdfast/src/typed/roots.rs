@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::early_records::is_early_record;
 use crate::heap::memory::len_of;
 use crate::heap::roots::{self, RootValue, StoredLayout};
 use crate::heap::survey;
@@ -421,12 +422,25 @@ impl AsyncSection {
     /// Fails if `newer` has named bytes that `older` sets aside, and another root names them otherwise. A build that sets them aside
     /// could carry them from one root to the other.
     async fn require_one_meaning(&mut self, name: &[u8], older: &Layout, newer: &Layout) -> Result<()> {
+        match self.find_second_meaning(name, older, newer).await? {
+            Some(error) => Err(self.refuse_by_reads(error).await),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn find_second_meaning(
+        &mut self,
+        name: &[u8],
+        older: &Layout,
+        newer: &Layout,
+    ) -> Result<Option<Error>> {
         let new_fields = older.named_by(newer);
         if new_fields.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let mut compared = FxHashSet::default();
         let mut roots = roots::list(&self.books(), self).await?;
+        roots.retain(|(other, _)| !is_early_record(other));
         // A root that is set makes the clearer message.
         roots.sort_by_key(|(_, root)| root.addr == 0);
         for (other, root) in roots {
@@ -444,14 +458,13 @@ impl AsyncSection {
                     0 => format!("under a former root, whose layout is kept as \"{other}\""),
                     _ => format!("under the root \"{other}\""),
                 };
-                let error = Error::Invalid(format!(
+                return Ok(Some(Error::Invalid(format!(
                     "under the root \"{}\", {clash} {place}: give the new field other bytes. See docs/guides/new-fields.md",
                     String::from_utf8_lossy(name)
-                ));
-                return Err(self.refuse_by_reads(error).await);
+                ))));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// All that can be seen of a root with no layout: whether the type is larger than the block that starts there.

@@ -22,9 +22,6 @@ pub(super) fn find_shifted(ours: (&Layout, &Type), stored: (&Layout, &Type)) -> 
     else {
         return None;
     };
-    let first_unequal = |one: &[u64], other: &[u64]| {
-        holds.iter().zip(one.iter().zip(other)).find(|(_, (one, other))| one != other).map(|(&held, _)| held)
-    };
     // In a container's node, only an alignment over 8 moves the element.
     let mut pairs = holds.iter().zip(stored_holds);
     if let Some((&held, _)) = pairs.find(|&(&one, &other)| ours.0[one].align != stored.0[other].align) {
@@ -34,16 +31,31 @@ pub(super) fn find_shifted(ours: (&Layout, &Type), stored: (&Layout, &Type)) -> 
     if !is_tuple && ours.1.name.starts_with("std::") {
         return None;
     }
-    // An inference may be wrong, but then alike for both.
-    let (aligns, stored_aligns) = (recorded(ours.1).zip(recorded(stored.1)))
-        .unwrap_or_else(|| (ours.0.infer_each(holds), stored.0.infer_each(stored_holds)));
-    if !is_tuple {
-        return first_unequal(&aligns, &stored_aligns);
+    let shifted_by = |aligns: &[u64], stored_aligns: &[u64]| {
+        let (places, stored_places) = if is_tuple {
+            (ours.0.offsets_in_tuple(holds, aligns), stored.0.offsets_in_tuple(stored_holds, stored_aligns))
+        } else {
+            (aligns.to_vec(), stored_aligns.to_vec())
+        };
+        // What is no smaller than its class lies behind a pointer, or at the start.
+        let may_move = |held: TypeIndex| ours.0[held].size < ours.1.size;
+        let mut all = holds.iter().zip(places.iter().zip(&stored_places));
+        all.find(|&(&held, (one, other))| one != other && may_move(held)).map(|(&held, _)| held)
+    };
+    let (exact, stored_exact) = (recorded(ours.1), recorded(stored.1));
+    if let (Some(exact), Some(stored_exact)) = (&exact, &stored_exact) {
+        return shifted_by(exact, stored_exact);
     }
-    first_unequal(
-        &ours.0.offsets_in_tuple(holds, &aligns),
-        &stored.0.offsets_in_tuple(stored_holds, &stored_aligns),
-    )
+    let (mut inferred, stored_inferred) = (ours.0.infer_each(holds), stored.0.infer_each(stored_holds));
+    // Builds of 0.4.0 share the root already, and an `alignas` or a pointer may be why they can. Only a tuple's own figures tell.
+    if stored_exact.is_none() && !(is_tuple && exact.is_some()) {
+        for (own, &stored) in inferred.iter_mut().zip(&stored_inferred) {
+            *own = stored.max(*own);
+        }
+    }
+    // An inference misses an `alignas`. For the same fields it does so on both sides.
+    let shifted = shifted_by(&inferred, &stored_inferred)?;
+    exact.map_or(Some(shifted), |exact| shifted_by(&exact, &stored_inferred))
 }
 
 fn recorded(of: &Type) -> Option<Vec<u64>> {

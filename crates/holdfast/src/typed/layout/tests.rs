@@ -186,6 +186,21 @@ fn a_new_field_may_not_shift_its_struct_within_a_class() {
             "{class} of {holds}"
         );
     }
+
+    // A build of 0.4.0 has added the field already, and the older one is unchanged.
+    let with = |mut layout: Layout, alignments: &str| {
+        layout.types[0].marks.alignments = Some(alignments.into());
+        layout
+    };
+    let [older, newer] = [None, Some(8)].map(|toll| holding("std::tuple", "2, 1, 3", toll));
+    assert_eq!(older.difference_from(&newer), None);
+    assert_eq!(with(older.clone(), "8 8 4").difference_from(&newer), None);
+    assert!(with(older.clone(), "8 4 4").difference_from(&newer).is_some());
+    assert!(older.difference_from(&with(newer, "8 8 4")).is_some());
+    let [mut older, mut newer] = [None, Some(8)].map(|toll| holding("Matrix", "1", toll));
+    assert_eq!(with(older.clone(), "4").difference_from(&newer), None);
+    (older.types[0].size, newer.types[0].size) = (16, 16);
+    assert_eq!(with(newer, "8").difference_from(&with(older, "4")), None);
 }
 
 #[test]
