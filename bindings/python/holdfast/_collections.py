@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from . import _native
 from ._cached import cached_property
 from ._encode import Encoder, plain_array
-from ._errors import Invalid
+from ._errors import Error, Invalid
 from ._layout import Type
 from ._objects import Elements
 from ._occupants import Extent
@@ -184,6 +184,8 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
                 entries = entries.reshape(-1)
             if self._takes_whole(entries.dtype):
                 records, entries = entries, ()
+        elif isinstance(entries, Map):
+            entries = entries.entries()
         elif hasattr(entries, "keys"):
             entries = dict(entries).items()
         patches = (self._patches(*_pair(entry)) for entry in chain(entries, named.items()))
@@ -275,8 +277,14 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Mapping):
             return NotImplemented
-        theirs = {self._encode_key(key): value for key, value in other.items()}
-        return len(theirs) == len(other) and {key: self._decode(value) for key, value in self._scan_all()} == theirs
+        entries = list(other.items())
+        try:
+            theirs = {self._encode_key(key): value for key, value in entries}
+        except (TypeError, ValueError, OverflowError) as error:
+            if isinstance(error, Error):
+                raise
+            return False
+        return len(theirs) == len(entries) and {key: self._decode(value) for key, value in self._scan_all()} == theirs
 
     def clear(self) -> None:
         for key in self:

@@ -23,9 +23,12 @@ from . import _native
 
 _TRACE_EVENTS = {"call", "line", "return", "exception", "opcode", "c_call", "c_return", "c_exception"}
 # What the interpreter and its C functions raise with no message, or at any instruction.
-_INTERPRETERS_ERRORS = (StopIteration, StopAsyncIteration, MemoryError, RecursionError, queue.Empty)
+_INTERPRETERS_ERRORS = (GeneratorExit, StopIteration, StopAsyncIteration, MemoryError, RecursionError, queue.Empty)
 # These cannot fail.
 _HARMLESS_INSTRUCTIONS = {"RESUME", "JUMP_BACKWARD"}
+# A generator or a coroutine stands at one of these when `throw` or `close` reaches it.
+_SUSPENDING_INSTRUCTIONS = {"RETURN_GENERATOR", "POP_TOP", "YIELD_VALUE", "RESUME", "SEND", "CLEANUP_THROW"}
+_SUSPENDABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 # These call nothing, but may drop an object's last reference.
 _DROPPING_INSTRUCTIONS = {"POP_TOP", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF"}
 
@@ -54,8 +57,12 @@ def _is_injected(error: BaseException) -> bool:
     place = error.__traceback__
     while place and place.tb_next:
         place = place.tb_next
-    instruction = place and _instruction(place.tb_frame.f_code, place.tb_lasti)
-    if instruction in (None, "RAISE_VARARGS", "RERAISE") or isinstance(error, _INTERPRETERS_ERRORS):
+    if place is None or isinstance(error, _INTERPRETERS_ERRORS):
+        return False
+    code = place.tb_frame.f_code
+    instruction = _instruction(code, place.tb_lasti)
+    is_thrown_in = code.co_flags & _SUSPENDABLE and instruction in _SUSPENDING_INSTRUCTIONS
+    if is_thrown_in or instruction in (None, "RAISE_VARARGS", "RERAISE"):
         return False
     return instruction in _HARMLESS_INSTRUCTIONS or not error.args
 

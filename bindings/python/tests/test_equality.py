@@ -29,6 +29,9 @@ def test_what_cannot_hash_as_its_equals_do_is_refused(space):
         by_bytes[b"ab"] = 1
         (key,) = by_bytes
         assert key == b"ab" and key == (97, 98) and by_bytes == {b"ab": 1}
+        second = section.create(Map[Annotated[Span[u8], 2], i64])
+        second.update(by_bytes)
+        assert second == by_bytes and second != {"too long": 1}
         leg = Leg(ends=(1, 2))
         in_place = section.new(leg).ends
         assert in_place == (1, 2)

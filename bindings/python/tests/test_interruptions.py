@@ -331,6 +331,26 @@ def test_a_function_that_deletes_both_its_arguments_is_no_handler(space, name):
         space.run(lambda _: save(name, []))
 
 
+@pytest.mark.parametrize("stop", [lambda walk: walk.close(), lambda walk: walk.throw(TimeIsUp)])
+def test_a_conflict_in_a_generator_that_the_body_stops_is_retried(space, name, stop):
+    def walk(section):
+        try:
+            yield
+        finally:
+            if section.tries == 1:
+                raise holdfast.Conflict("as a read here might")
+
+    def body(section):
+        read_what_goes_stale(space, section, name)
+        steps = walk(section)
+        next(steps)
+        with contextlib.suppress(TimeIsUp):
+            stop(steps)
+
+    space.run(increase, name)
+    space.run(body)
+
+
 def test_a_bodys_own_exception_is_retried_during_and_after_an_interruption(space, name):
     def body(section):
         read_what_goes_stale(space, section, name)
