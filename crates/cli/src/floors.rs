@@ -1,4 +1,4 @@
-//! How far each node's logs had got when `holdfast run` saved the space.
+//! How far each node's logs had got when `holdfast run` saved the space, or else when it started its program.
 //!
 //! While the next run starts, a node checks its directory against these before it serves. Later nobody could tell: elections add
 //! entries and terms, so an old log soon looks as long as the saved one.
@@ -34,24 +34,42 @@ impl Floors {
         };
         Some(Floors(survey.statuses().map(of_node).collect()))
     }
+}
 
-    /// Fails if the node is behind the floors in `path`. That file goes once the disks are accepted.
-    pub fn check(path: &Path, node: &NodeStatus) -> anyhow::Result<()> {
-        let bytes = match std::fs::read(path) {
+/// What a run that is starting asks of its nodes' directories. Its file goes once they are accepted.
+#[derive(Serialize, Deserialize)]
+pub struct Trial {
+    pub floors: Floors,
+    /// There is a backup to fall back on, and no replica has moved since the floors were taken.
+    pub is_saved: bool,
+}
+
+impl Trial {
+    pub fn load(path: &Path) -> anyhow::Result<Option<Trial>> {
+        match std::fs::read(path) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) => {
-                return Ok(());
+                Ok(None)
             }
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let Floors(floors) = serde_json::from_slice(&bytes)?;
-        for &(group, floor) in floors.get(&node.node).into_iter().flatten() {
-            let last = node.replicas.iter().find(|it| it.group == group).map_or(0, |it| it.last.index);
-            anyhow::ensure!(
-                last >= floor,
-                "node {}'s directory is older than the last run's backup: its log of {group} ends at {last}, and had reached {floor}",
-                node.node
-            );
+            read => {
+                Ok(serde_json::from_slice(&read.with_context(|| format!("cannot read {}", path.display()))?)?)
+            }
         }
-        Ok(())
+    }
+
+    /// How the node's directory falls short, if it does.
+    pub fn judge(&self, node: &NodeStatus) -> Option<String> {
+        self.floors.0.get(&node.node)?.iter().find_map(|&(group, floor)| {
+            let replica = node.replicas.iter().find(|it| it.group == group);
+            let last = replica.map_or(0, |it| it.last.index);
+            // Its group can tell that it is empty or damaged, and cannot tell that it is old.
+            let is_excused = !self.is_saved && replica.is_none_or(|it| last == 0 || it.repair.is_some());
+            let what = if self.is_saved { "backup" } else { "start" };
+            (last < floor && !is_excused).then(|| {
+                format!(
+                    "node {}'s directory is older than the last run's {what}: its log of {group} ends at {last}, and had reached {floor}",
+                    node.node
+                )
+            })
+        })
     }
 }

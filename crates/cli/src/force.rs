@@ -12,7 +12,7 @@ use std::{fmt, thread};
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::{NodeState, Operator, Status, Survey, Surveyor};
 use holdfast_transport::ClusterFile;
-use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::status::{NodeStatus, ReplicaStatus, Standing};
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
 use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId, View};
@@ -122,7 +122,8 @@ fn begin_salvage(salvage: &ClusterFile, out: &Path) -> anyhow::Result<()> {
 /// A silent node may have the only good copy, and may merely be starting. No clock can tell, so the operator must.
 fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> anyhow::Result<Survey> {
     surveyor.patience = PATIENCE;
-    let survey = surveyor.reach()?;
+    let mut survey = surveyor.reach()?;
+    leave_removed_founders_out(&mut survey, cluster);
     let answering = Vec::from_iter(args.without.iter().filter(|&&node| survey.status_of(node).is_some()));
     ensure!(
         answering.is_empty(),
@@ -140,6 +141,25 @@ fn survey_all(args: &Args, cluster: &ClusterFile, surveyor: &mut Surveyor) -> an
          have copied their directories. If their disks are gone, or they were removed for good, add --without {list}"
     );
     Ok(survey)
+}
+
+/// With no copy of the root, the view has each group where it was founded. If those nodes were all removed and nobody knows where it
+/// went, the nodes that answer stand for them.
+fn leave_removed_founders_out(survey: &mut Survey, cluster: &ClusterFile) {
+    let has_root =
+        |status: &NodeStatus| status.replicas.iter().any(|it| it.group == GroupId::Root && it.last.index > 0);
+    if survey.view.version > 0 || cluster.removed.is_empty() || survey.statuses().any(has_root) {
+        return;
+    }
+    let mut view = survey.view.clone();
+    view.salvage(survey.statuses());
+    let answering = Vec::from_iter(survey.statuses().map(|status| status.node));
+    let is_gone = |node: &NodeId| cluster.removed.contains(node) && !answering.contains(node);
+    for group in view.homes.iter_mut().chain([&mut view.root]).filter(|it| it.members.iter().all(is_gone)) {
+        group.members = answering.iter().copied().take(group.wanted.len()).collect();
+        group.wanted.clone_from(&group.members);
+    }
+    survey.view = view;
 }
 
 /// The first look that `is_good`, or the last that there is `patience` for.
@@ -235,8 +255,8 @@ fn force_some(
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !stuck.is_empty() && Instant::now() < deadline {
         // Repeating is safe: the message names the replica as we saw it, and forcing changes that.
-        if let Remains { group: GroupId::Root, best: Some((survivor, _)), .. } = &stuck[0] {
-            surveyor.tell(survivor.node, &Message::ForceRoot(*survivor, salvaged.clone()));
+        if let Some(survivor) = stuck[0].survivor_of_root(&survey) {
+            surveyor.tell(survivor.node, &Message::ForceRoot(survivor, salvaged.clone()));
         }
         thread::sleep(LOOK_INTERVAL);
         // The survivor may be the only node in reach, and may have died.
@@ -301,6 +321,19 @@ fn leaderless(layout: &Layout, survey: &Survey, wanted: impl Fn(GroupId) -> bool
 }
 
 impl Remains {
+    /// An empty node may not know that it is one of the root's, and then has no replica to show.
+    fn survivor_of_root(&self, survey: &Survey) -> Option<Survivor> {
+        let blank = || {
+            let &NodeStatus { node, process, .. } = survey.status_of(*self.empty.first()?)?;
+            Some(Survivor { node, process, term: 0, last: Default::default() })
+        };
+        self.best
+            .as_ref()
+            .map(|(survivor, _)| *survivor)
+            .or_else(blank)
+            .filter(|_| self.group == GroupId::Root)
+    }
+
     /// The order that forces a home on.
     fn step(&self) -> Option<Step> {
         let (GroupId::Home(home), Some((survivor, _))) = (self.group, &self.best) else { return None };
@@ -312,6 +345,13 @@ impl fmt::Display for Remains {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Remains { group, best, absent, empty } = self;
         let Some((Survivor { node, .. }, replica)) = best else {
+            if let (GroupId::Root, [node, ..]) = (group, &empty[..]) {
+                return write!(
+                    f,
+                    "{group}: starts afresh on node {node}. It learns from the homes where the data is, so every home must answer it or \
+                     be forced on. That loses no home's data."
+                );
+            }
             if !empty.is_empty() {
                 return write!(
                     f,

@@ -14,7 +14,7 @@ use holdfast_node::Ending;
 use holdfast_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::floors::Floors;
+use crate::floors::Trial;
 use crate::last_resort;
 use crate::options::{ClusterOption, parse_size};
 
@@ -25,6 +25,8 @@ const RESTART_AFTER: Duration = Duration::from_secs(1);
 const START_TIME: Duration = Duration::from_secs(5);
 /// Within the 10 s that Docker allows. A node that takes longer is killed, which is safe.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+/// The exit status of a run's node whose directory has failed its [`Trial`].
+const TOO_OLD: i32 = 4;
 /// With less, a node would pass for healthy and refuse every write.
 const MIN_DATA_BYTES: u64 = 1 << 20;
 
@@ -156,8 +158,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         true => last_resort::give_up(),
     }
     let mut server = holdfast_node::Server::start(options)?;
-    if let Some(path) = &args.floors {
-        Floors::check(path, &server.status())?;
+    let trial = args.floors.as_deref().map(Trial::load).transpose()?.flatten();
+    if let Some(shortfall) = trial.and_then(|it| it.judge(&server.status())) {
+        holdfast_cli::say!("error: {shortfall}");
+        holdfast_transport::log::flush();
+        std::process::exit(TOO_OLD);
     }
     server.rehearse_restarts(program.clone(), std::env::args_os().skip(1).collect());
     let worker = ["backup-worker".into(), "--cluster".into(), args.cluster.path.clone().into()];
@@ -231,7 +236,11 @@ fn run_all(args: &Args) -> anyhow::Result<()> {
             return stop_all(wards);
         }
         // The run has a backup to fall back on, and is waiting to hear whether it must.
-        let is_on_trial = || args.floors.as_ref().is_some_and(|it| it.exists());
+        let is_on_trial = || {
+            args.floors
+                .as_ref()
+                .is_some_and(|it| matches!(Trial::load(it), Ok(Some(Trial { is_saved: true, .. }))))
+        };
         if wards.iter().any(|(_, ward)| !matches!(ward, Ward::Running(..))) && is_on_trial() {
             anyhow::bail!("not all of this machine's nodes have started");
         }
@@ -239,6 +248,7 @@ fn run_all(args: &Args) -> anyhow::Result<()> {
             match ward {
                 Ward::Running(child, since) => {
                     if let Some(status) = child.try_wait()? {
+                        ensure!(status.code() != Some(TOO_OLD), "node {id}'s directory is too old");
                         *ward = after_exit(*id, status, since.elapsed(), args.keep_running);
                     }
                 }

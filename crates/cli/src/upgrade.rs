@@ -38,10 +38,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut operator = Operator::new(&args.cluster.load()?)?;
+    let of_run = crate::run::level_of_run(&args.cluster.path)?;
     if !args.finish {
         let (survey, status) = operator.look()?;
-        return crate::print(&describe(&survey.view, &status));
+        return crate::print(&describe(&survey.view, &status, of_run));
     }
+    let wish = |view: &View, status: &Status| wish(view, status, of_run);
     let level = args.watching.order_once_ready(&mut operator, |_| true, wish)?.level.required;
     args.watching.watch(&mut operator, &format!("Done: the cluster is at {level}."), |_, survey, _| {
         let known = |node| survey.status_of(node).map(|status| (status.level.written, status.level.required));
@@ -63,10 +65,10 @@ fn goal(view: &View, status: &Status) -> Level {
         .fold(view.level.required.max(LEVELS.newest), Level::max)
 }
 
-fn wish(view: &View, status: &Status) -> Result<Vec<Step>, String> {
+fn wish(view: &View, status: &Status, of_run: Option<Level>) -> Result<Vec<Step>, String> {
     let goal = goal(view, status);
     let is_any_down = status.nodes.iter().any(|it| it.newest_level.is_none());
-    match obstacle(goal, view, status) {
+    match obstacle(goal, view, status, of_run) {
         Some(down) if goal == view.level.required && goal > view.level.written && is_any_down => {
             Err(format!("the cluster cannot go to {goal} yet, since {down}"))
         }
@@ -79,7 +81,8 @@ fn wish(view: &View, status: &Status) -> Result<Vec<Step>, String> {
     }
 }
 
-fn obstacle(goal: Level, view: &View, status: &Status) -> Option<String> {
+/// `of_run` is the newest level of the `holdfast run` that the cluster belongs to. That has no epoch, so no status shows it.
+fn obstacle(goal: Level, view: &View, status: &Status, of_run: Option<Level>) -> Option<String> {
     let nodes = |is_meant: fn(Option<Level>, Level) -> bool| {
         list(
             status
@@ -98,6 +101,8 @@ fn obstacle(goal: Level, view: &View, status: &Status) -> Option<String> {
         Some(format!(
             "these run an older release: {old}. Install the new one there, and run `holdfast restart`"
         ))
+    } else if of_run.is_some_and(|level| level < goal) {
+        Some("its `holdfast run` is of an older release, and could not save the space. Finish the upgrade in the next run".into())
     } else {
         let old = list(programs.map(|it| it.name.clone()))?;
         Some(format!(
@@ -115,7 +120,7 @@ fn list(mut names: impl Iterator<Item = String>) -> Option<String> {
     })
 }
 
-fn describe(view: &View, status: &Status) -> String {
+fn describe(view: &View, status: &Status, of_run: Option<Level>) -> String {
     let mut kinds = BTreeMap::<String, Vec<String>>::new();
     for node in &status.nodes {
         let kind = match node.release.as_ref().zip(node.newest_level) {
@@ -132,7 +137,7 @@ fn describe(view: &View, status: &Status) -> String {
         .into_iter()
         .filter_map(|(kind, names)| Some(format!("  {kind}: {}\n", list(names.into_iter())?)));
     let goal = goal(view, status);
-    let next = match obstacle(goal, view, status) {
+    let next = match obstacle(goal, view, status, of_run) {
         _ if goal == view.level.written => "No upgrade is left to finish.".into(),
         _ if goal == view.level.required => format!("It goes to {goal} once every node is up, or removed."),
         None => format!("`holdfast upgrade --finish` raises it to {goal}. Until then you can go back."),

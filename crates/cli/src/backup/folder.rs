@@ -116,8 +116,12 @@ pub fn restore(args: &RestoreArgs) -> anyhow::Result<()> {
     let (number, checksum) = (point.number(), point.checksum());
     if args.check {
         point.check(&meter("checked")).with_context(cannot_restore)?;
+        let growth = match point.founded_bytes() {
+            founded if founded < point.space_bytes() => format!(" It had grown to that from {founded}."),
+            _ => String::new(),
+        };
         return crate::print(&format!(
-            "Point {number} of {from} is whole: {}. Its cluster had --homes {} --space {}.\n",
+            "Point {number} of {from} is whole: {}. Its cluster had --homes {} --space {}.{growth}\n",
             describe(&point),
             point.homes(),
             point.space_bytes()

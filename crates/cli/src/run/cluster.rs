@@ -22,7 +22,7 @@ use super::disks::Marks;
 use super::record::{Location, Saved};
 use super::site::{self, Site, Task, nodes_kind};
 use super::{closing, keys};
-use crate::floors::Floors;
+use crate::floors::{Floors, Trial};
 use crate::folder::{OpenFolder, TICK, write_json};
 use crate::options::own_path;
 use crate::seal::Seal;
@@ -92,13 +92,13 @@ pub enum Start {
 }
 
 impl<'a> Cluster<'a> {
-    /// A node whose directory is behind the `floors` does not start.
+    /// A node whose directory fails the `trial` does not start.
     pub fn start(
         site: &'a Site,
         dir: &Path,
         location: &Location,
         marks: &Marks,
-        floors: Option<&Floors>,
+        trial: Option<&Trial>,
     ) -> anyhow::Result<Cluster<'a>> {
         let folder = location.folder(dir);
         let file = ClusterFile::load(cluster_file_in(&folder))?;
@@ -107,8 +107,8 @@ impl<'a> Cluster<'a> {
         let roles = Vec::from_iter((0..).take(file.nodes().len()).map(Role::Node));
         let granted = file.grant(&roles)?;
         granted.save(folder.join(keys::NODES_FILE))?;
-        match floors {
-            Some(floors) => write_json(&folder.join(FLOORS_FILE), floors)?,
+        match trial {
+            Some(trial) => write_json(&folder.join(FLOORS_FILE), trial)?,
             None => _ = fs::remove_file(folder.join(FLOORS_FILE)),
         }
         let names = BTreeSet::from_iter(file.nodes().iter().map(|node| node.machine().to_owned()));
@@ -338,6 +338,19 @@ impl<'a> Cluster<'a> {
         let used_bytes = Status::new(&self.file.layout, &self.surveyor.survey()).used_bytes;
         self.most_used_bytes = self.most_used_bytes.max(used_bytes);
         self.most_used_bytes
+    }
+
+    /// How far the nodes' logs have got. None if some group stays without a leader.
+    pub fn floors(&mut self) -> Option<Floors> {
+        let began = Instant::now();
+        loop {
+            let survey = self.surveyor.survey();
+            let floors = Floors::of(&survey, &Status::new(&self.file.layout, &survey));
+            if floors.is_some() || began.elapsed() > LEADER_TIMEOUT {
+                return floors;
+            }
+            thread::sleep(TICK);
+        }
     }
 
     /// Closes the cluster to writers, and takes a backup. A small space's is a single file in any case.

@@ -10,6 +10,7 @@ mod gpus;
 mod input;
 mod keys;
 mod launch;
+mod pending;
 mod record;
 mod site;
 mod slurm;
@@ -30,7 +31,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use self::cluster::Cluster;
 use self::copies::{Copies, Progress};
 use self::record::Record;
-pub use self::record::check_saved;
+pub use self::record::{check_saved, level_of_run};
 use self::site::Site;
 use crate::folder::{self, TICK};
 use crate::options::parse_size;
@@ -124,14 +125,15 @@ struct Shape {
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     let stop = holdfast_cli::signals::stop_flag(&[SIGINT, SIGTERM, SIGHUP])?;
     let site = Site::find()?;
-    let mut copies = Copies::new(&site, &args.program, args.copies, args.restarts)?;
+    let program = args.program.clone();
+    let mut copies = Copies::new(&site, &program, args.copies, args.restarts)?;
     folder::make(&args.dir)?;
     args.dir = fs::canonicalize(&args.dir)?;
     args.disks = args.disks.map(std::path::absolute).transpose()?;
     let is_down = folder::hold(&args.dir, &stop)?;
     let code_of_stop = || if is_down.load(Ordering::SeqCst) { STOPPED_BY_DOWN } else { STOPPED_EARLY };
 
-    let (mut cluster, mut record) = match start::bring_up(&args, &site, &stop) {
+    let (mut cluster, mut record) = match bring_up(&mut args, &site, &stop) {
         Err(error) if stop.load(Ordering::SeqCst) => {
             tracing::info!("{error:#}");
             check_saved(&args.dir)?;
@@ -146,6 +148,27 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         "the space was not saved. The nodes' disks have every commit, so the next run needs these machines",
     )?;
     exit(outcome?.unwrap_or_else(code_of_stop))
+}
+
+/// Sees to it that a `--from` outlasts a start that is stopped or killed, and not one that fails.
+fn bring_up<'a>(args: &mut Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
+    let inherited = pending::load(&args.dir)?;
+    let is_own = args.from.is_some();
+    if is_own {
+        pending::store(&args.dir, args.from.as_deref())?;
+    } else {
+        args.from.clone_from(&inherited);
+    }
+    match start::bring_up(args, site, stop) {
+        Ok((cluster, record)) => pending::store(&cluster.dir_handle.own_path(), None).map(|()| (cluster, record)),
+        Err(error) if stop.load(Ordering::SeqCst) => Err(error),
+        Err(error) if is_own => pending::store(&args.dir, inherited.as_deref()).and(Err(error)),
+        Err(error) if inherited.is_some() => Err(error.context(format!(
+            "cannot take the place of a run that was stopped while it started from a backup. To go on without that, delete {}",
+            pending::path_in(&args.dir).display()
+        ))),
+        Err(error) => Err(error),
+    }
 }
 
 fn exit(code: u8) -> ! {

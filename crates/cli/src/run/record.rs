@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use holdfast_admin::local::cluster_file_in;
+use holdfast_wire::levels::{LEVELS, Level};
 use serde::{Deserialize, Serialize};
 
 use super::disks::Marks;
-use crate::floors::Floors;
+use crate::floors::{Floors, Trial};
 use crate::folder::{OpenFolder, record_path, write_json};
 use crate::owner::{Owner, Relation};
 use crate::seal;
@@ -81,9 +82,19 @@ pub struct Record {
     /// What the disks held at the save. Without these, a saved run goes on from its backup.
     #[serde(default)]
     pub floors: Option<Floors>,
+    /// What they held when that run's program started.
+    #[serde(default)]
+    start_floors: Option<Floors>,
+    /// The newest that the run's own process speaks. Release 0.4.0 wrote none.
+    #[serde(default = "third_level")]
+    level: Level,
     /// The space's size at that cluster's last save. It may have grown beyond what its file says.
     #[serde(default)]
     pub space_bytes: u64,
+}
+
+fn third_level() -> Level {
+    Level::THIRD
 }
 
 /// The cluster as its backup has left it.
@@ -141,6 +152,7 @@ impl Record {
         cluster: &Location,
         marks: &Marks,
         continues: bool,
+        start_floors: Option<Floors>,
     ) -> anyhow::Result<Record> {
         // Some shared file systems keep their locks to one machine.
         ensure!(Record::load(dir)?.as_ref() == last, "another run is using {}", dir.display());
@@ -152,6 +164,8 @@ impl Record {
             backup: last.filter(|_| continues).and_then(|it| it.backup),
             is_saved: false,
             floors: None,
+            start_floors,
+            level: LEVELS.newest,
             space_bytes: last.filter(|it| it.cluster.name == cluster.name).map_or(0, |it| it.space_bytes),
             mark: marks.own.clone(),
             marks: marks.known[marks.known.len().saturating_sub(MARKS_KEPT)..].to_vec(),
@@ -161,6 +175,12 @@ impl Record {
         let _ = fs::remove_file(&link);
         std::os::unix::fs::symlink(cluster_file_in(cluster.name.as_ref()), link)?;
         Ok(record)
+    }
+
+    /// What the cluster's directories must hold, if the next run is to go on from them.
+    pub fn trial(&self) -> Option<Trial> {
+        let floors = if self.is_saved { &self.floors } else { &self.start_floors };
+        Some(Trial { floors: floors.clone()?, is_saved: self.is_saved })
     }
 
     pub fn backup(&self) -> Option<PathBuf> {
@@ -227,6 +247,17 @@ pub fn check_unused(dir: &Path) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// If this is the file of a run's cluster, and that run has yet to save: the newest level that its own process speaks.
+pub fn level_of_run(cluster_file: &Path) -> anyhow::Result<Option<Level>> {
+    let Ok(path) = cluster_file.canonicalize() else { return Ok(None) };
+    let folder = path.parent().filter(|it| {
+        it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(CLUSTER_PREFIX.as_bytes()))
+    });
+    let Some((folder, dir)) = folder.zip(folder.and_then(Path::parent)) else { return Ok(None) };
+    let record = Record::load(dir)?.filter(|it| !it.is_saved && it.cluster.folder(dir) == folder);
+    Ok(record.map(|it| it.level))
 }
 
 /// Fails if the folder is a run's, and its backup may lack commits.

@@ -45,37 +45,38 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         ensure!(is_same, "{} was renamed while the run was starting. Start it again", dir.display());
         Ok(())
     };
-    let begin = |last: Option<&Record>, cluster: &Cluster, marks: &Marks, continues| {
+    let begin = |last: Option<&Record>, cluster: &mut Cluster, marks: &Marks, continues| {
+        let floors = cluster.floors();
         check_name()?;
-        let record = Record::begin(dir, last, &cluster.location, marks, continues)?;
+        let record = Record::begin(dir, last, &cluster.location, marks, continues, floors)?;
         check_name().map(|()| record)
     };
     delete_unfinished(site, dir)?;
     let Some(mut last) = Record::load(dir)? else {
         record::check_unused(dir)?;
         let marks = Marks::draw("", &[]);
-        let cluster = found(args, site, &marks, None, args.from.as_deref(), stop)?;
-        let record = begin(None, &cluster, &marks, false)?;
+        let mut cluster = found(args, site, &marks, None, args.from.as_deref(), stop)?;
+        let record = begin(None, &mut cluster, &marks, false)?;
         return Ok((cluster, record));
     };
     let mut file = ClusterFile::load(cluster_file_in(&last.cluster.folder(dir)))?;
     let marks = last.draw_mark();
     let relation = last.cluster.relation(dir)?;
     let grown = Layout { space_bytes: file.layout.space_bytes.max(last.space_bytes), ..file.layout.clone() };
-    let cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
+    let mut cluster = match (&args.from, last.backup().filter(|_| last.is_saved)) {
         (Some(chosen), _) => found(args, site, &marks, Some(&grown), Some(chosen), stop)?,
-        (None, Some(backup)) if backup.exists() || !args.accept_loss => {
+        (None, Some(backup)) if is_there(&backup) || !args.accept_loss => {
             // Disks that cannot be checked will do only if nothing else is left.
             let may_resume = relation == Relation::Same
                 && suits(args, site, &last.cluster, &file)
-                && (last.floors.is_some() || !backup.exists());
+                && (last.floors.is_some() || !is_there(&backup));
             let resumed = match may_resume {
                 true => resume(args, site, &marks, &mut last, &file, false, stop)?.ok(),
                 false => None,
             };
             match resumed {
                 Some(cluster) => cluster,
-                None if backup.exists() => found(args, site, &marks, Some(&grown), Some(&backup), stop)?,
+                None if is_there(&backup) => found(args, site, &marks, Some(&grown), Some(&backup), stop)?,
                 None => bail!(
                     "cannot read the backup {}. Put it back, or add --accept-loss to go on from whatever the last run's disks hold",
                     backup.display()
@@ -91,7 +92,7 @@ pub fn bring_up<'a>(args: &Args, site: &'a Site, stop: &AtomicBool) -> anyhow::R
         }
     };
     let continues = args.from.is_none();
-    let record = begin(Some(&last), &cluster, &marks, continues)?;
+    let record = begin(Some(&last), &mut cluster, &marks, continues)?;
     if continues && cluster.location.name != last.cluster.name {
         let machines = if relation == Relation::Same { machines_of(&file) } else { BTreeSet::new() };
         delete(site, dir, &marks, &last.cluster, &machines);
@@ -133,6 +134,11 @@ fn take_over(args: &Args, last: &Record, relation: Relation, file: &mut ClusterF
     Ok(())
 }
 
+/// A purge of scratch space deletes files, and leaves their folders.
+fn is_there(backup: &Path) -> bool {
+    backup.exists() && !Point::numbers(backup).is_ok_and(|points| points.is_empty())
+}
+
 fn machines_of(file: &ClusterFile) -> BTreeSet<String> {
     file.nodes().iter().map(|node| node.machine().to_owned()).collect()
 }
@@ -170,8 +176,8 @@ fn resume<'a>(
     ensure!(Surveyor::new(file)?.survey().statuses().next().is_none(), running_already(&args.dir));
     last.note(marks)?;
     break_hard_links(&last.cluster.folder(&args.dir))?;
-    let floors = last.floors.as_ref().filter(|_| !accept_loss);
-    let mut cluster = Cluster::start(site, &args.dir, &last.cluster, marks, floors)?;
+    let trial = last.trial().filter(|_| !accept_loss);
+    let mut cluster = Cluster::start(site, &args.dir, &last.cluster, marks, trial.as_ref())?;
     let mut given_up = BTreeSet::new();
     while let Start::Lacking(status) = cluster.wait(false, REPLAY_TIMEOUT, stop)? {
         let is_majority = !status.emptied && status.missing.is_empty() && !status.awaited.is_empty();
@@ -207,6 +213,8 @@ fn refusal(site: &Site, last: &Record, file: &ClusterFile, lack: &Lack) -> Strin
     };
     if lack.is_majority {
         text += "\n  To go on from the disks that are here, add --accept-loss. That loses commits only if one is an old copy.";
+    } else if absent.is_empty() {
+        text += "\n  If a directory is said above to be too old, --accept-loss goes on with it. That loses commits if several of one home's are.";
     }
     text + &other_choices(last)
 }

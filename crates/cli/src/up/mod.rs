@@ -8,6 +8,7 @@ mod digests;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -108,9 +109,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let for_programs = local::grant_program_in(&args.dir, &file)?;
     let mut nodes = LocalNodes::new(&crate::options::own_path()?, &args.dir);
     nodes.outlasts_renames = true;
-    let status = (0..file.nodes().len() as NodeId)
-        .try_for_each(|node| nodes.start(node).with_context(|| format!("cannot start node {node}")))
-        .and_then(|()| wait_healthy(&file, &mut nodes, &stop))
+    let staying = (0..).zip(file.nodes()).filter(|(node, _)| !file.removed.contains(node));
+    let (ours, foreign): (Vec<_>, Vec<_>) =
+        staying.partition(|(node, info)| (*node as usize) < file.layout.nodes.len() || is_here(info));
+    let foreign = Vec::from_iter(foreign.into_iter().map(|(node, _)| node));
+    let status = ours
+        .into_iter()
+        .try_for_each(|(node, _)| nodes.start(node).with_context(|| format!("cannot start node {node}")))
+        .and_then(|()| wait_healthy(&file, &mut nodes, &foreign, &stop))
         .inspect_err(|_| stop_nodes(&mut nodes, &handle, &lock))?;
     let verdict = status.verdict();
     // The first start has only now made the directories.
@@ -132,7 +138,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if handle.follow(&mut name) {
             nodes.move_to(&name);
         }
-        tend(&mut nodes, &mut dead, !args.no_restart);
+        tend(&mut nodes, &name, &mut dead, !args.no_restart);
     }
     stop_nodes(&mut nodes, &handle, &lock);
     Ok(())
@@ -188,7 +194,18 @@ fn addresses(first_port: Option<u16>, count: usize) -> anyhow::Result<Vec<NodeIn
     Ok(ports.map(local::loopback).collect())
 }
 
-fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -> anyhow::Result<Status> {
+/// A node that was added may be on another machine, or on none.
+fn is_here(node: &NodeInfo) -> bool {
+    TcpListener::bind((node.machine().trim_matches(['[', ']']), 0)).is_ok()
+}
+
+/// If some `foreign` node is down, it waits only until the others answer. The operator then needs them to remove that one.
+fn wait_healthy(
+    file: &ClusterFile,
+    nodes: &mut LocalNodes,
+    foreign: &[NodeId],
+    stop: &AtomicBool,
+) -> anyhow::Result<Status> {
     let mut surveyor = Surveyor::new(file)?;
     let deadline = Instant::now() + START_TIMEOUT;
     loop {
@@ -205,6 +222,10 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
                 "the nodes' directories are empty, and a cluster file founds only one cluster, on the day that it is made. Put \
                  them back, or delete the whole folder to start afresh"
             );
+            let mut down = status.nodes.iter().filter(|node| node.state == NodeState::Down).peekable();
+            if down.peek().is_some() && down.all(|node| foreign.contains(&node.id)) {
+                return Ok((**status).clone());
+            }
         }
         if health.is_ok() || Instant::now() >= deadline {
             return health.context("gave up, and stopped the nodes");
@@ -213,10 +234,12 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
 }
 
 /// Each of the `dead` comes with the time at which it is to be started again.
-fn tend(nodes: &mut LocalNodes, dead: &mut Vec<(NodeId, Instant)>, restart: bool) {
+fn tend(nodes: &mut LocalNodes, dir: &Path, dead: &mut Vec<(NodeId, Instant)>, restart: bool) {
     for (node, exit) in nodes.reap() {
         tracing::warn!("node {node} ended ({exit}); its log is {}", nodes.log(node).display());
-        dead.extend(restart.then(|| (node, Instant::now() + RESTART_AFTER)));
+        let is_removed =
+            ClusterFile::load(local::cluster_file_in(dir)).is_ok_and(|it| it.removed.contains(&node));
+        dead.extend((restart && !is_removed).then(|| (node, Instant::now() + RESTART_AFTER)));
     }
     dead.retain_mut(|(node, due)| {
         if Instant::now() < *due {

@@ -178,6 +178,15 @@ fn what_a_killed_backup_has_left_is_gone_before_the_next_writes() {
 }
 
 #[test]
+fn the_check_of_a_grown_spaces_point_tells_the_size_that_it_was_founded_with() {
+    let cluster = Cluster::start(1, 1);
+    succeeds(cluster.folder(), "grow --space 2GiB --cluster cluster.toml");
+    succeeds(cluster.folder(), BACK_UP);
+    let said = succeeds(cluster.folder(), "restore --from saved --check");
+    assert_contains(&said, "--space 2147483648. It had grown to that from 1073741824.");
+}
+
+#[test]
 fn odd_files_that_look_like_points_hold_nothing_up() {
     let cluster = Cluster::start(1, 1);
     let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));

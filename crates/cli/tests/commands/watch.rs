@@ -145,3 +145,14 @@ fn the_metrics_are_not_shown_without_a_key() {
     fs::remove_file(&file).unwrap();
     assert!(!admits(TOKEN));
 }
+
+#[test]
+fn the_metrics_token_need_not_cross_the_network_in_the_clear() {
+    let cluster = Cluster::start(1, 1);
+    let (_watch, url) = Background::start(cluster.folder(), WATCH, "://");
+    let (address, token) = url.split_once("/?token=").unwrap();
+    let response = request(address, &format!("GET /metrics?token={token} HTTP/1.1"));
+    holdfast_known::known_issue("token-in-the-clear", "it speaks plain HTTP", || {
+        assert!(!response.starts_with("HTTP/1.1 200"), "it speaks plain HTTP");
+    });
+}

@@ -8,6 +8,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
+use holdfast_wire::fields::{Fields, put_varint};
+use holdfast_wire::levels::{LEVELS, Level};
 use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,7 +19,9 @@ use crate::heap::memory::Bytes;
 use crate::heap::{Merger, RootValue, Roots};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
+/// It has no [`PACKED_BLOCKS`] record. It is written until the cluster is at level 4.
+const FORMAT_WITHOUT_PACKING: u32 = 5;
 /// All its blocks are of the old era.
 const FORMAT_WITHOUT_ERAS: u32 = 4;
 /// It has no [`ROOT`] record.
@@ -40,6 +44,12 @@ const PASS: u8 = 5;
 const SALVAGED: u8 = 6;
 /// A root's address (8), its type's tag (8), its layout's address, length and hash (8 each), and its name.
 const ROOT: u8 = 7;
+/// In place of [`BLOCKS`], which for small blocks is as large as the data. Each is a varint: four times its length in granules, plus
+/// [`NEW_ERA`] and [`MOVED`]. Without the latter it begins where the one before ends, and a record's first at 0.
+const PACKED_BLOCKS: u8 = 8;
+/// Another varint follows: how many granules the block's start lies after that of the one before.
+const MOVED: u64 = 2;
+const MAX_PACKED_BLOCK_BYTES: usize = 20;
 
 const HEAD_BYTES: usize = 5;
 const PAGE_HEAD_BYTES: usize = 16;
@@ -54,17 +64,25 @@ pub fn may_replace(path: &Path) -> io::Result<bool> {
 
 pub struct Writer<W> {
     out: W,
+    format: u32,
     record: Vec<u8>,
     summary: Summary,
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut out: W) -> io::Result<Writer<W>> {
-        out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+    pub fn begin(out: W) -> io::Result<Writer<W>> {
+        Writer::begin_at(LEVELS.newest, out)
+    }
+
+    /// In a format that every release of this level reads.
+    pub fn begin_at(level: Level, mut out: W) -> io::Result<Writer<W>> {
+        let format = if level >= Level::FOURTH { FORMAT } else { FORMAT_WITHOUT_PACKING };
+        out.write_all(&[&MAGIC[..], &format.to_le_bytes()].concat())?;
         Ok(Writer {
             out,
+            format,
             record: Vec::new(),
-            summary: Summary { checksum: FORMAT.into(), ..Summary::default() },
+            summary: Summary { checksum: format.into(), ..Summary::default() },
         })
     }
 
@@ -109,6 +127,11 @@ impl<W: Write> Writer<W> {
     /// After all pages, and in address order.
     pub fn blocks(&mut self, blocks: &[(Bytes, Era)]) -> io::Result<()> {
         self.summary.blocks += blocks.len();
+        if self.format == FORMAT {
+            let mut records = blocks.chunks(MAX_BODY_BYTES / MAX_PACKED_BLOCK_BYTES);
+            return records
+                .try_for_each(|blocks| self.record(PACKED_BLOCKS, |body| pack_blocks(blocks, body)));
+        }
         blocks.chunks(MAX_BODY_BYTES / 16).try_for_each(|blocks| {
             self.record(BLOCKS, |body| {
                 for (block, era) in blocks {
@@ -139,6 +162,43 @@ impl Summary {
 fn pack(lines: Lines, bytes: &[u8], body: &mut Vec<u8>) {
     body.extend([lines.page, lines.mask].map(u64::to_le_bytes).as_flattened());
     body.extend_from_slice(bytes);
+}
+
+fn pack_blocks(blocks: &[(Bytes, Era)], body: &mut Vec<u8>) {
+    let mut last = &(0..0);
+    for (block, era) in blocks {
+        assert!(
+            (block.start | block.end).is_multiple_of(GRANULE) && block.start >= last.start,
+            "blocks are aligned, and in order"
+        );
+        let is_moved = block.start != last.end;
+        let marks = u64::from(*era == Era::New) * NEW_ERA + u64::from(is_moved) * MOVED;
+        put_varint((block.end - block.start) / GRANULE * 4 + marks, body);
+        if is_moved {
+            put_varint((block.start - last.start) / GRANULE, body);
+        }
+        last = block;
+    }
+}
+
+/// Those of a record of either kind. None if it is malformed.
+fn unpack_blocks(kind: u8, body: &[u8]) -> Option<Vec<(Bytes, Era)>> {
+    let era = |marked: u64| if marked & NEW_ERA != 0 { Era::New } else { Era::Old };
+    if kind == BLOCKS {
+        let (pairs, []) = body.as_chunks::<16>() else { return None };
+        return Some(
+            pairs.iter().map(|it| (word(it, 0)..word(it, 1) & !NEW_ERA, era(word(it, 1)))).collect(),
+        );
+    }
+    let (mut fields, mut blocks, mut last) = (Fields(body), Vec::new(), 0..0);
+    let after = |offset: u64, granules: u64| offset.checked_add(granules.checked_mul(GRANULE)?);
+    while !fields.0.is_empty() {
+        let head = fields.varint().ok()?;
+        let start = if head & MOVED != 0 { after(last.start, fields.varint().ok()?)? } else { last.end };
+        last = start..after(start, head / 4)?;
+        blocks.push((last.clone(), era(head)));
+    }
+    Some(blocks)
 }
 
 fn word(bytes: &[u8], nth: usize) -> u64 {
@@ -211,7 +271,9 @@ pub fn read(
     require(magic == *MAGIC, "it does not start as one")?;
     fill(&mut format)?;
     let checksum = match u32::from_le_bytes(format) {
-        format @ (FORMAT | FORMAT_WITHOUT_ERAS | FORMAT_WITHOUT_LAYOUTS) => format.into(),
+        format @ (FORMAT | FORMAT_WITHOUT_PACKING | FORMAT_WITHOUT_ERAS | FORMAT_WITHOUT_LAYOUTS) => {
+            format.into()
+        }
         FORMER_FORMAT => 0,
         other => return Err(BackupError::OtherFormat(other)),
     };
@@ -250,15 +312,21 @@ pub fn read(
             }
             PASS => summary.later_passes += 1,
             SALVAGED => summary.is_salvaged = true,
-            BLOCKS if len.is_multiple_of(16) => {
-                let blocks = body.chunks(16).map(|block| word(block, 0)..word(block, 1) & !NEW_ERA);
+            BLOCKS | PACKED_BLOCKS => {
+                let dated =
+                    unpack_blocks(kind, body).ok_or(BackupError::Damaged("a block makes no sense"))?;
+                let blocks = dated.iter().map(|(block, _)| block.clone());
                 let is_sound = |Bytes { start, end }| {
                     let is_in_order = std::mem::replace(&mut last_start, start) <= start && start < end;
                     is_in_order && end <= 2 * MAX_SPACE_BYTES && (start | end).is_multiple_of(GRANULE)
                 };
                 require(blocks.clone().all(is_sound), "a block makes no sense")?;
-                let marked = body.chunks(16).filter(|block| word(block, 1) & NEW_ERA != 0);
-                new.extend(marked.map(|block| (word(block, 0), word(block, 1) & !NEW_ERA)));
+                new.extend(
+                    dated
+                        .iter()
+                        .filter(|(_, era)| *era == Era::New)
+                        .map(|(block, _)| (block.start, block.end)),
+                );
                 let blocks = with_eras(merger.pass(blocks), &mut new);
                 summary.blocks += blocks.len();
                 take(Part::Blocks(blocks))?;
@@ -296,6 +364,30 @@ fn with_eras(blocks: Vec<Bytes>, new: &mut BTreeSet<(u64, u64)>) -> Vec<(Bytes, 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_of_any_size_come_back_at_each_level_and_small_ones_take_a_byte_at_level_4() {
+        const SMALL: u64 = 200_000;
+        let era = |nth: u64| if nth.is_multiple_of(3) { Era::Old } else { Era::New };
+        let mut written = Vec::from_iter((1..=SMALL).map(|nth| (nth * 16..nth * 16 + 16, era(nth))));
+        let far = (22..45).map(|bits| ((1 << bits) + 16..(1 << bits) + (16 << (bits - 6)), era(bits)));
+        written.extend(far.chain([(2 * MAX_SPACE_BYTES - 16..2 * MAX_SPACE_BYTES, Era::New)]));
+        for (level, format, bytes_each) in [(Level::THIRD, 5, 16), (Level::FOURTH, 6, 1)] {
+            let (mut file, mut blocks) = (Vec::new(), Vec::new());
+            let mut writer = Writer::begin_at(level, &mut file).unwrap();
+            writer.blocks(&written).unwrap();
+            writer.end(&Roots::new()).unwrap();
+            assert_eq!((file[MAGIC.len()], file.len() as u64 / SMALL), (format, bytes_each));
+            read(&file[..], |part| {
+                if let Part::Blocks(more) = part {
+                    blocks.extend(more);
+                }
+                Ok(())
+            })
+            .unwrap();
+            assert!(blocks == written);
+        }
+    }
 
     #[test]
     fn any_cut_any_changed_byte_and_any_tail_is_refused() {

@@ -143,7 +143,7 @@ pub fn take_limiting(
     progress: Progress<'_>,
     limit: Option<&dyn Fn(u64)>,
 ) -> Result<Summary, BackupError> {
-    let mut writer = Writer::begin(out)?;
+    let mut writer = Writer::begin_at(space.begin_async().attempt.required_level(), out)?;
     if space.0.is_salvage() {
         writer.mark_as_salvaged()?;
     }

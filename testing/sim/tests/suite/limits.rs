@@ -104,6 +104,24 @@ fn two_old_disks_and_one_that_was_behind_lose_no_write() {
     known_issue("every-copy-is-old", STALE, || assert_right_or_refused(two_old_disks(true)));
 }
 
+/// Node 2 had the write and stays dark, node 1 was away, and node 0 comes back from before it.
+#[test]
+fn the_operators_word_beside_an_old_disk_loses_no_write() {
+    for trusts_disks in [false, true] {
+        let mut world = stage_one(Setup { trusts_disks, ..Setup::new(3, 1, 3) });
+        world.kill(Peer::Node(1), Death::PowerLoss);
+        world.run_for(2 * SECOND);
+        let images = [0, 1].map(|node| Image::of(&mut world, node));
+        write_once(&mut world, 2);
+        come_back(&mut world, images, Marker::Kept);
+        if !trusts_disks {
+            give_the_word(&mut world, &[2]);
+        }
+        let read = read_anew(&mut world);
+        known_issue("word-beside-old-disk", STALE, || assert_right_or_refused(read));
+    }
+}
+
 /// The root and the home are on node 0 alone. Any other node is away, so that its disk can tell nothing.
 fn one_old_disk(nodes: u32, writes_again: bool) -> Result<u64, Failure> {
     let mut world = stage_one(Setup::new(nodes, 1, 1));

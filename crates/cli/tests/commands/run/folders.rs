@@ -92,6 +92,25 @@ fn a_copy_that_was_made_during_a_run_is_refused_in_the_originals_own_folder() {
 }
 
 #[test]
+fn a_copy_from_the_last_second_of_a_killed_run_is_refused_when_it_is_written_over_the_original() {
+    let (folder, run) = start_counting("");
+    let folder = folder.path();
+    // That second lasts for as long as the run stands still, while its nodes go on.
+    kill_process(Pid::from_child(&run.0), Signal::STOP).unwrap();
+    shell(folder, "cp -a state copy || true");
+    count(&attach(&folder.join("state")), 10);
+    kill(run, folder);
+    shell(folder, "cp -a copy/. state");
+    let mut next = super::run(folder, "", "echo $HOLDFAST_CLUSTER; exec cat");
+    let mut next = Background(next.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let file = BufReader::new(next.0.stdout.as_mut().unwrap()).lines().next();
+    let found = file.map(|file| count(&Space::attach(file.unwrap()).unwrap(), 0));
+    holdfast_known::known_race("last-second-copy-passes", "it goes on from the copy", || {
+        assert!(found.is_none_or(|it| it == 11), "it goes on from the copy");
+    });
+}
+
+#[test]
 fn an_unsaved_folder_goes_on_after_its_files_were_touched_and_linked_to() {
     let (folder, run) = start_counting("");
     let folder = folder.path();

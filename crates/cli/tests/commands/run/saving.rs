@@ -105,6 +105,50 @@ fn disks_of_which_most_were_put_back_give_way_to_the_backup() {
 }
 
 #[test]
+fn disks_from_before_a_run_that_was_killed_are_refused_however_often_they_are_tried() {
+    for nodes in ["node0 node1 node2", "node1 node2"] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        count_in_run(folder, "--disks disks", 1);
+        shell(folder, "cp -a disks/* old");
+        count_and_kill(folder, 10);
+        shell(folder, &format!("cd disks/*; for it in {nodes}; do rm -r $it/*; cp -a ../../old/$it .; done"));
+        (0..2).for_each(|_| assert_refused(folder, "--disks disks", "older than the last run's start"));
+        let held = if nodes.contains("node0") { 1 } else { 11 };
+        assert_eq!(count_in_run(folder, "--disks disks --accept-loss", 0), held);
+    }
+}
+
+#[test]
+fn the_next_run_takes_the_place_of_one_that_was_stopped_while_it_started_from_a_backup() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = folder.path();
+        count_in_run(folder, "", 1);
+        shell(folder, "cp state/run-1.backup first");
+        count_in_run(folder, "", 10);
+        let mut run = start_founding_with(folder, "--from first");
+        kill_process(Pid::from_child(&run.0), signal).unwrap();
+        assert_eq!(run.exit_code(), (signal == Signal::TERM).then_some(75));
+        shell(folder, "mv first away");
+        assert_refused(folder, "", "from.json");
+        shell(folder, "mv away first");
+        assert_eq!(count_in_run(folder, "", 100), 101);
+        assert_eq!(count_in_run(folder, "", 0), 101);
+    }
+}
+
+#[test]
+fn a_folder_of_backups_that_was_purged_counts_as_missing() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "", 1);
+    shell(folder, "rm state/run-1.backup; mkdir -p state/run-1.backup/parts-1-0000000000000001");
+    assert_refused(folder, "--space 16GiB", "add --accept-loss");
+    assert_eq!(count_in_run(folder, "--space 16GiB --accept-loss", 0), 1);
+}
+
+#[test]
 fn a_run_saves_after_node_0_was_removed() {
     let (folder, mut run) = start_counting("--nodes-per-machine 4");
     let folder = folder.path();
@@ -153,13 +197,19 @@ fn a_node_that_somebody_else_has_stopped_is_started_again() {
 
 /// A run that is founding a cluster, and gets no further.
 fn start_founding(folder: &Path) -> Background {
+    start_founding_with(folder, "")
+}
+
+fn start_founding_with(folder: &Path, options: &str) -> Background {
     // This stands in for `sync`, which the run calls once it has marked the disks.
     shell(
         folder,
         r#"mkdir bin disks; printf '#!/bin/sh\ntouch marked; while [ -e /proc/$PPID/exe ]; do sleep 0.1; done\n' >bin/sync; chmod +x bin/sync"#,
     );
     let path = format!("{}/bin:{}", folder.display(), std::env::var("PATH").unwrap());
-    let founding = Background(run(folder, "--disks disks", "true").env("PATH", path).spawn().unwrap());
+    let founding = Background(
+        run(folder, &format!("--disks disks {options}"), "true").env("PATH", path).spawn().unwrap(),
+    );
     eventually("it has marked the disks", || folder.join("marked").exists());
     founding
 }

@@ -190,16 +190,21 @@ impl View {
                 take(&mut then, Step::Assign(node, Duty::Draining));
             }
         }
-        let machines = |view: &View| {
-            view.staying().map(|node| view.nodes[node as usize].machine()).collect::<BTreeSet<_>>().len()
+        let count = |view: &View, nodes: &mut dyn Iterator<Item = NodeId>| {
+            BTreeSet::from_iter(nodes.map(|node| view.nodes[node as usize].machine())).len()
         };
+        // A machine that was added and has never run keeps nothing apart, and may be a typing error.
+        let is_real = |node: &NodeId| {
+            self.processes.contains_key(node) || self.groups().any(|(_, group)| group.members.contains(node))
+        };
+        let machines_before = count(self, &mut self.staying().filter(is_real));
+        let machines = count(&then, &mut then.staying());
         let replicas = replicas as usize;
         let nodes = then.staying().count();
-        if nodes < replicas || machines(&then) < replicas.min(machines(self)) {
+        if nodes < replicas || machines < replicas.min(machines_before) {
             return Err(format!(
-                "each home has {replicas} replicas to keep apart, and this would leave {nodes} nodes on {} machines. \
-                 Add another first, or use `holdfast replace`",
-                machines(&then)
+                "each home has {replicas} replicas to keep apart, and this would leave {nodes} nodes on {machines} machines. \
+                 Add another first, or use `holdfast replace`"
             ));
         }
         Ok(steps)

@@ -213,7 +213,12 @@ impl Point {
         self.manifest.space_bytes
     }
 
-    /// Likewise.
+    /// The same, before any growth.
+    pub fn founded_bytes(&self) -> u64 {
+        self.manifest.founded_bytes
+    }
+
+    /// Of that cluster.
     pub fn homes(&self) -> u32 {
         self.manifest.stripes.len() as u32
     }

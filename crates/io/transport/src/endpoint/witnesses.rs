@@ -96,8 +96,8 @@ impl Witnesses {
         }
         let testimony = endpoint.keyring.testimony.as_ref()?;
         let are_apart = |one: NodeId, other: NodeId| {
-            one != other
-                && (testimony[&one].key.id != testimony[&other].key.id || self.count_apart(one, other))
+            let by_keys = || testimony[&one].key.id != testimony[&other].key.id;
+            one != other && self.count_apart(one, other).unwrap_or_else(by_keys)
         };
         let accusers = |node: NodeId| {
             let Testimony { key, granted_at, .. } = &testimony[&node];
@@ -130,12 +130,11 @@ impl Witnesses {
         Some(*epoch)
     }
 
-    /// Whether two nodes are two witnesses although they have one key, as a machine's nodes do. Only the file is believed about where
-    /// they are, since the view may be an impostor's.
-    fn count_apart(&self, one: NodeId, other: NodeId) -> bool {
+    /// Whether two nodes are two witnesses by where they are. Only the file is believed about that, since the view may be an
+    /// impostor's. None if it does not list both.
+    fn count_apart(&self, one: NodeId, other: NodeId) -> Option<bool> {
         let machine = |node: NodeId| self.nodes.get(node as usize).map(NodeInfo::machine);
-        self.is_one_machine_enough
-            || machine(one).zip(machine(other)).is_some_and(|(one, other)| one != other)
+        Some(self.is_one_machine_enough || machine(one)? != machine(other)?)
     }
 
     fn ask_next(&mut self, endpoint: &mut Endpoint, view: &View) {

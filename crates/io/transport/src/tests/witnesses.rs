@@ -66,6 +66,13 @@ fn the_second_witness_is_on_another_machine_unless_one_can_serve() {
 }
 
 #[test]
+fn one_machine_is_not_both_witnesses_though_its_nodes_have_a_key_each() {
+    let three = Attach { keys: &[&[0], &[1], &[2], &[3]], ..Attach::on(&[&[0, 1], &[2], &[3]]) };
+    assert!(!three.takes_epoch(&[0, 1]));
+    assert!(three.takes_epoch(&[0, 1, 2]));
+}
+
+#[test]
 fn a_node_that_was_added_later_is_a_witness_if_it_has_a_key_of_its_own() {
     let grown = Attach { listed: 3, ..Attach::on(&[&[0, 4], &[1], &[2], &[3]]) };
     assert!(!grown.takes_epoch(&[0, 4]));
