@@ -1,7 +1,7 @@
 //! A backup adds only to its own past, though one home goes back while the root goes on.
 //!
 //! The home has two lines and three voters. Any majority may win a recovery election, with whatever disks it has started from. That
-//! covers old disks, the operator's word and trusted disks. A leader that was left out goes on saying that it leads.
+//! covers old disks, the operator's word and trusted disks. The command may hear from any replica, also from one that was left out.
 
 use stateright::{Model, Property};
 
@@ -21,8 +21,8 @@ pub enum Rule {
     ComparedAfterThePass,
     /// Most of them must be the same incarnations. Without this, one will do.
     MostMustRemain,
-    /// A leader is believed only if most voters answer as the incarnations that it admits.
-    LeaderIsBacked,
+    /// A replica is believed only if most voters answer as the incarnations that it admits.
+    SpeakerIsBacked,
 }
 
 /// How much may happen.
@@ -49,15 +49,13 @@ pub enum Step {
     PutBack(usize),
     /// The others admit its new incarnation.
     Admit(usize),
-    /// It is elected in the ordinary way.
-    Elect(usize),
     /// All but this node, if there is such a one, hold a recovery election.
     RecoverWithout(usize),
-    /// The command hears of the voters from this leader, and takes a stamp.
+    /// The command hears of the voters from this replica, and takes a stamp.
     BeginPass(usize),
     /// A worker copies the line, if it has changed.
     Copy(usize),
-    /// The command hears of the voters from this leader again.
+    /// The command hears of the voters from this replica again.
     EndPass(usize),
 }
 
@@ -84,7 +82,6 @@ struct Node {
     incarnation: u8,
     log: Log,
     image: Log,
-    says_it_leads: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -134,7 +131,6 @@ impl World {
 
     fn begin_anew(&mut self, node: usize) {
         self.nodes[node].incarnation += 1;
-        self.nodes[node].says_it_leads = false;
     }
 }
 
@@ -143,9 +139,9 @@ impl Scope {
         self.without != Some(rule)
     }
 
-    fn ask(&self, world: &World, leader: usize) -> Option<Voters> {
-        let Node { log, says_it_leads, .. } = &world.nodes[leader];
-        only_if(*says_it_leads && (world.has_quorum(log) || !self.has(Rule::LeaderIsBacked)))?;
+    fn ask(&self, world: &World, speaker: usize) -> Option<Voters> {
+        let log = &world.nodes[speaker].log;
+        only_if(world.counts(speaker, log) && (world.has_quorum(log) || !self.has(Rule::SpeakerIsBacked)))?;
         Some(log.admitted)
     }
 
@@ -182,11 +178,6 @@ impl Scope {
                 let incarnation = world.nodes[node].incarnation;
                 world.commit(|log| log.admitted[node] = incarnation)?;
             }
-            Step::Elect(node) => {
-                only_if(world.counts(node, &world.committed))?;
-                world.commit(|_| {})?;
-                world.nodes[node].says_it_leads = true;
-            }
             Step::RecoverWithout(absent) => {
                 only_if(world.recoveries < recoveries)?;
                 world.recoveries += 1;
@@ -199,10 +190,10 @@ impl Scope {
                 }
                 voters().for_each(|node| world.nodes[node].log = world.committed.clone());
             }
-            Step::BeginPass(leader) => {
+            Step::BeginPass(speaker) => {
                 only_if(world.pass.is_none() && world.passes < passes)?;
                 world.passes += 1;
-                let voters = self.ask(world, leader)?;
+                let voters = self.ask(world, speaker)?;
                 let is_base =
                     |it: &Pass| self.are_same(it.voters, voters) || !self.has(Rule::ComparedBeforeThePass);
                 let (since, lines) =
@@ -216,9 +207,9 @@ impl Scope {
                 }
                 pass.is_copied[line] = true;
             }
-            Step::EndPass(leader) => {
+            Step::EndPass(speaker) => {
                 let pass = world.pass.take().filter(|it| it.is_copied == [true; 2])?;
-                let voters = self.ask(world, leader)?;
+                let voters = self.ask(world, speaker)?;
                 if self.are_same(pass.voters, voters) || !self.has(Rule::ComparedAfterThePass) {
                     let held = [0, 1].map(|line| world.committed.line_at(line, pass.stamp));
                     world.has_wrong_point |= pass.lines != held;
@@ -241,15 +232,9 @@ impl Model for Scope {
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::TakeImages, Step::RecoverWithout(NODES)]);
         steps.extend([0, 1].into_iter().flat_map(|line| [Step::Write(line), Step::Copy(line)]));
-        for step in [
-            Step::Restart,
-            Step::PutBack,
-            Step::Admit,
-            Step::Elect,
-            Step::RecoverWithout,
-            Step::BeginPass,
-            Step::EndPass,
-        ] {
+        for step in
+            [Step::Restart, Step::PutBack, Step::Admit, Step::RecoverWithout, Step::BeginPass, Step::EndPass]
+        {
             steps.extend((0..NODES).map(step));
         }
     }

@@ -33,6 +33,7 @@ const WORKERS_LEAVING_TIME: Duration = Duration::from_secs(20);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last attempt begins before this, and ends within a minute.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(50);
+const LOOK_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_FRESH_STARTS: u32 = 12;
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
 const SALVAGED: &str =
@@ -142,23 +143,35 @@ fn copy_one_past(
     folder: &Path,
 ) -> anyhow::Result<(NamedTempFile, Summary)> {
     // A salvage is no single past anyway.
-    let look = || -> anyhow::Result<Incumbents> {
-        Ok(match file.salvage {
-            true => Incumbents::default(),
-            false => Incumbents::of(Surveyor::new(file)?.survey().statuses()),
-        })
-    };
-    let mut before = look()?;
+    if file.salvage {
+        return copy(space, file, folder);
+    }
+    // A group that this machine can never see does not stop the backup.
+    let mut before = look(file, |it| it.first_unknown(file.layout.homes).is_none())?;
     for _ in 0..MOST_FRESH_STARTS {
         let copied = copy(space, file, folder)?;
-        let after = look()?;
+        let after = look(file, |it| it.first_break(&before).is_none())?;
         let Some(group) = after.first_break(&before) else { return Ok(copied) };
-        holdfast_cli::say!("Beginning again, since most nodes of {group} have restarted meanwhile.");
+        holdfast_cli::say!(
+            "Beginning again, since most nodes of {group} have restarted meanwhile, or were out of reach."
+        );
         before = after;
     }
     bail!(
         "most nodes of some group have restarted during each of {MOST_FRESH_STARTS} attempts. See `holdfast status`"
     )
+}
+
+/// The first look that `is_good`, or the last after a stall would have ended.
+fn look(file: &ClusterFile, is_good: impl Fn(&Incumbents) -> bool) -> anyhow::Result<Incumbents> {
+    let (mut surveyor, began) = (Surveyor::new(file)?, Instant::now());
+    loop {
+        let incumbents = Incumbents::of(surveyor.survey().statuses());
+        if is_good(&incumbents) || began.elapsed() > LOOK_PATIENCE {
+            return Ok(incumbents);
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+    }
 }
 
 fn copy(

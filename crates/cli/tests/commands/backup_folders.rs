@@ -187,6 +187,29 @@ fn the_check_of_a_grown_spaces_point_tells_the_size_that_it_was_founded_with() {
 }
 
 #[test]
+fn a_pass_that_is_undone_leaves_no_part_beside_the_next() {
+    let cluster = Cluster::start(1, 1);
+    let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));
+    count(&attach(folder), 7);
+    let (file, is_ordered) = (cluster.cluster_file(), AtomicBool::new(false));
+    let mut nodes = Real(Surveyor::new(&ClusterFile::load(file).unwrap()).unwrap());
+    succeeds(folder, BACK_UP);
+    count(&attach(folder), 7);
+    let copied = |_, _| {
+        if !is_ordered.swap(true, Ordering::Relaxed) {
+            succeeds(folder, "trust-disks on --cluster cluster.toml");
+        }
+        let is_new = |it: &&PathBuf| it.to_string_lossy().contains("parts-2-") && !it.ends_with("draft");
+        assert!(parts_in(&saved).iter().filter(is_new).count() <= 1);
+    };
+    let reader = holdfast::backup::attach(file).unwrap();
+    assert_eq!(
+        holdfast::backup::folder::take(&reader, &mut nodes, &saved, [&|_, _| {}, &copied]).unwrap().passes,
+        2
+    );
+}
+
+#[test]
 fn odd_files_that_look_like_points_hold_nothing_up() {
     let cluster = Cluster::start(1, 1);
     let (folder, saved) = (cluster.folder(), cluster.folder().join("saved"));

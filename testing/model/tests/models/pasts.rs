@@ -14,7 +14,7 @@ fn a_point_is_of_one_past_whenever_a_home_goes_back() {
 #[test]
 fn every_rule_is_needed() {
     for rule in
-        [Rule::ComparedBeforeThePass, Rule::ComparedAfterThePass, Rule::MostMustRemain, Rule::LeaderIsBacked]
+        [Rule::ComparedBeforeThePass, Rule::ComparedAfterThePass, Rule::MostMustRemain, Rule::SpeakerIsBacked]
     {
         assert_eq!(fails(Scope { without: Some(rule), ..SCOPE }).property, POINTS_ARE_OF_ONE_PAST);
     }

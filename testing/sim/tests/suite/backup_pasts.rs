@@ -225,6 +225,20 @@ fn a_leader_that_slept_while_its_home_went_back_does_not_vouch_for_it() {
 }
 
 #[test]
+fn a_look_needs_most_of_each_group_and_none_of_its_leaders() {
+    let scene = Scene::new(3, false);
+    let (world, home) = (&scene.world, GroupId::Home(scene.home));
+    let without = |silent: &[NodeId]| {
+        let answering = world.nodes().filter(|node| !silent.contains(node));
+        Incumbents::of(Vec::from_iter(answering.map(|node| world.node(node).unwrap().status(false))).iter())
+    };
+    assert!(without(&[world.leader(home).unwrap()]).continues(&scene.look()));
+    let partial = without(&scene.nodes[..2]);
+    assert!(partial.first_break(&scene.look()).is_some() && scene.look().first_break(&partial).is_some());
+    assert_eq!(partial.first_break(&partial), None);
+}
+
+#[test]
 fn a_chain_outlasts_a_failover_and_an_old_disk_between_any_two_points() {
     let mut scene = Scene::new(3, false);
     scene.write_and_back_up();

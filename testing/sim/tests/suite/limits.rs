@@ -115,6 +115,7 @@ fn the_operators_word_beside_an_old_disk_loses_no_write() {
         write_once(&mut world, 2);
         come_back(&mut world, images, Marker::Kept);
         if !trusts_disks {
+            world.attach();
             give_the_word(&mut world, &[2]);
         }
         let read = read_anew(&mut world);

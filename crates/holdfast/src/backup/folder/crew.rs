@@ -151,7 +151,7 @@ impl<'a> Crew<'a> {
             let Some(group) = roster.incumbents.first_unknown(homes) else { return Ok(roster) };
             if waited > TIMEOUT {
                 return Err(BackupError::Folder(format!(
-                    "{group} has had no leader for {TIMEOUT:?}, or most of its nodes do not answer this machine. See `holdfast status`"
+                    "for {TIMEOUT:?}, most nodes of {group} have been down, waiting to recover, or out of this machine's reach. See `holdfast status`"
                 )));
             }
             std::thread::sleep(MUSTER_INTERVAL);

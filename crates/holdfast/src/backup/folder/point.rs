@@ -156,6 +156,7 @@ impl Point {
         point.parts().try_for_each(|part| part.check_presence(folder))?;
         draft.write_all(&bytes)?;
         draft.as_file().sync_all()?;
+        File::open(shelf.path(folder))?.sync_all()?;
         File::open(folder)?.sync_all()?;
         draft.persist_noclobber(path_of(folder, shelf.point)).map_err(io::Error::from)?;
         Ok(point)

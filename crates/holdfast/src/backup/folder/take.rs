@@ -19,6 +19,8 @@ use crate::Space;
 use crate::backup::limiter::Limiter;
 use crate::backup::{BackupError, Progress};
 
+const MOST_FRESH_STARTS: u32 = 30;
+
 /// What a backup has done.
 pub struct Taken {
     /// What it has made.
@@ -121,7 +123,7 @@ fn make_passes(
     let layout = &space.0.layout;
     let mut base = last.as_ref().map(Point::number);
     let mut copy = last.map(|it| it.manifest);
-    let mut limiter = Limiter::default();
+    let (mut limiter, mut fresh_starts) = (Limiter::default(), 0);
     let mut before = crew.muster_groups(layout.homes)?;
     for passes in 1.. {
         let (taken_at, began) = (SystemTime::now(), Instant::now());
@@ -172,7 +174,18 @@ fn make_passes(
         }
         copy = Some(manifest).filter(|_| is_valid);
         before = after;
-        crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), took)?;
+        if is_valid {
+            crew.write_bytes_per_s = limiter.after_pass(pass_bytes / u64::from(layout.homes), took)?;
+            continue;
+        }
+        // The programs are not to blame for this one.
+        (limiter, crew.write_bytes_per_s) = (Limiter::default(), None);
+        fresh_starts += 1;
+        if fresh_starts == MOST_FRESH_STARTS {
+            return Err(BackupError::Folder(format!(
+                "an order, or a restart of most nodes of some group, has undone each of {fresh_starts} attempts. See `holdfast status`"
+            )));
+        }
     }
     unreachable!("the passes are not counted out")
 }

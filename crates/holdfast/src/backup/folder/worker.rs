@@ -221,9 +221,12 @@ impl Site {
             if part.len_bytes == 0 {
                 return Ok(Outcome::Copied { part: None, is_exact });
             }
-            file.sync_all()
-                .and_then(|()| File::open(pass.shelf.path(&self.folder))?.sync_all())
-                .map_err(naming(&path))?;
+            file.sync_all().map_err(naming(&path))?;
+            match File::open(pass.shelf.path(&self.folder)) {
+                // The command may, and flushes it too.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                shelf => shelf.and_then(|it| it.sync_all()).map_err(naming(&path))?,
+            }
             Ok(Outcome::Copied { part: Some(part), is_exact })
         });
         drop(file);
