@@ -101,3 +101,30 @@ fn a_section_gets_the_room_of_a_load_that_has_just_failed() {
         space.run(|section| section.free(block)).unwrap();
     }
 }
+
+#[test]
+fn an_allocation_that_cannot_fit_is_refused_beside_failing_loads_and_a_busy_heap() {
+    let (_cluster, space) = start_with_64_mib();
+    space.run(|section| take(section, 48)).unwrap();
+    let step = |thread, _| match thread {
+        0 => {
+            let failed =
+                space.load(|section| section.alloc(64, Addr::NULL).and(Err::<(), _>(Error::Cancelled)));
+            assert_eq!(failed, Err(Error::Cancelled));
+            thread::sleep(Duration::from_millis(500));
+        }
+        _ => {
+            let block = space.run(|section| section.alloc(MIB / 8, Addr::NULL)).unwrap();
+            space.run(|section| section.free(block)).unwrap();
+        }
+    };
+    meanwhile(2, step, || {
+        thread::sleep(Duration::from_secs(1));
+        let began = Instant::now();
+        let too_much = |section: &mut Section| {
+            assert!(began.elapsed() < space.timeout(), "no answer after {} tries", section.tries());
+            section.alloc(32 * MIB, Addr::NULL)
+        };
+        assert!(matches!(space.run(too_much), Err(Error::NoSpace(_))));
+    });
+}

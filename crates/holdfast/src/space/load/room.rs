@@ -33,7 +33,7 @@ pub(crate) struct Shortages {
     fresh_starts: u32,
     /// In a row.
     vain_waits: u32,
-    /// When a commit first found a home full.
+    /// When it first found the space or a home full.
     refused_at: Option<Instant>,
     /// Some try has rebuilt nodes of an ordered map after a removal, which needs no blocks but may need pages.
     has_reshaped: bool,
@@ -147,6 +147,10 @@ impl AsyncSection {
     pub(crate) fn reclaim_room(&mut self) -> BoxFuture<'_, bool> {
         // If the records cannot be read, the lack of room stands.
         Box::pin(async move {
+            // Loads that keep failing would always seem to be making room.
+            if self.shortages.refused_at.get_or_insert_with(Instant::now).elapsed() >= LONGEST_WAIT {
+                return false;
+            }
             !self.is_librarys && self.in_executor.is_none() && self.sweep_and_await_fences().await == Ok(true)
         })
     }
@@ -180,11 +184,7 @@ impl AsyncSection {
             self.pause().await?;
             has_waited = true;
         }
-        let may_have_room = has_waited || attachment.sweeper.has_just_freed();
-        if may_have_room {
-            self.pause().await?;
-        }
-        Ok(may_have_room)
+        Ok(has_waited || attachment.sweeper.has_just_freed())
     }
 
     /// A commit has found a home full. Returns what the try has failed with.
@@ -204,11 +204,8 @@ impl AsyncSection {
                     self.shortages.keeps_shapes = true;
                     true
                 }
-                // Loads that keep failing would always seem to be making room.
-                None => {
-                    self.shortages.refused_at.get_or_insert_with(Instant::now).elapsed() < LONGEST_WAIT
-                        && self.reclaim_room().await
-                }
+                // The homes take a moment to drop what was freed.
+                None => self.reclaim_room().await && self.pause().await.is_ok(),
             };
             if may_have_room { self.error.insert(Error::Conflict(None)).clone() } else { error }
         })
