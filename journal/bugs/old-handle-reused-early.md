@@ -1,7 +1,7 @@
 ---
 status: open
 kind: wrong
-summary: The handle of a collection that release 0.3 or earlier made and destroyed reads and overwrites the block that took all its memory, if that was allocated before the cluster reached level 3. It lasts until that block is freed, also across a restore. Later collections never have this.
+summary: The handle of a collection that release 0.3 or earlier made and destroyed overwrites a block of the same start and size, and in a read-only section reads any block that took all its memory, if that was allocated before the cluster reached level 3. It lasts until that block is freed, also across a restore. Later collections never have this.
 workaround: Drop each copy of a handle when you destroy its collection.
 tests: [`a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it`](../../testing/stored/tests/samples.rs)
 ---
@@ -14,4 +14,8 @@ tests: [`a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused
 **Why no migration ends it.** Destroy an array at level 2 and create one of the same size: the two handles have the same 32 bytes. A migration that rewrote stored handles would give both the same serial.
 Only the program knows which of its copies is stale. Refusing all old handles would end it, but then stored data would not open.
 
-**What could narrow it.** Demanding the block's exact start and length would refuse more. But a salvage merges blocks, a shard lies inside its queue's, and C++ lengthens an array to align it. Equal sizes are also the likeliest to take each other's place.
+**What was narrowed.** A section that may write now demands a block with the collection's own start and length, or the page to which C++ lengthens a small array to align it. So a stale handle no longer writes to, or frees, a block of another size.
+The test is `a_stale_handle_neither_writes_nor_frees_a_larger_block_from_before_the_upgrade`. One shard's handle does not know its queue's extent, and is checked as before.
+
+**Why a read-only section still takes a larger block.** A salvage merges blocks that overlap, and leaves no sign of that. So the heap is the same for a live collection that was merged as for a stale one under a larger successor.
+Refusing both would lock the first one's data away. Its cost now is that it must be copied into a new collection before it can be changed.

@@ -49,8 +49,14 @@ pub enum Change {
     AllocSmall,
     /// Clears its entries.
     FreeSmall,
-    /// Sets the mark and zeroes the page, for a large block or a load's arena.
+    /// Sets the mark and zeroes the page, for a large block.
     Cover,
+    /// Only sets the mark, for a load's arena.
+    Reserve,
+    /// The load zeroes the page, since a block of its has that.
+    Use,
+    /// Only clears the mark, since none has.
+    Spare,
     /// Clears the mark and zeroes the page.
     Uncover,
     /// Writes the page, in a block or by hand.
@@ -96,6 +102,7 @@ enum Owner {
     Nobody,
     Small,
     Large,
+    Arena,
 }
 
 /// The state of the model.
@@ -122,7 +129,8 @@ pub struct World {
 impl World {
     fn begin(&mut self, change: Change) -> Option<()> {
         let needs = match change {
-            Change::AllocSmall | Change::Cover => Owner::Nobody,
+            Change::AllocSmall | Change::Cover | Change::Reserve => Owner::Nobody,
+            Change::Use | Change::Spare => Owner::Arena,
             Change::FreeSmall => Owner::Small,
             Change::Uncover | Change::SaveNoEntries | Change::Publish | Change::Split => Owner::Large,
             Change::Write => self.owner,
@@ -135,8 +143,8 @@ impl World {
     fn prepare(&mut self, home: usize) -> Option<()> {
         let change = self.committing?;
         let homes = match change {
-            Change::Write | Change::SaveNoEntries => DATA..MARKS,
-            Change::Split => MARKS..MARKS + 1,
+            Change::Write | Change::SaveNoEntries | Change::Use => DATA..MARKS,
+            Change::Split | Change::Reserve | Change::Spare => MARKS..MARKS + 1,
             _ => DATA..MARKS + 1,
         };
         only_if(homes.contains(&home) && self.locks[home].is_none())?;
@@ -150,7 +158,9 @@ impl World {
             (self.owner, self.is_live) = match change {
                 Change::AllocSmall => (Owner::Small, true),
                 Change::FreeSmall | Change::Uncover => (Owner::Nobody, false),
-                Change::Cover => (Owner::Large, false),
+                Change::Cover | Change::Use => (Owner::Large, false),
+                Change::Reserve => (Owner::Arena, self.is_live),
+                Change::Spare => (Owner::Nobody, self.is_live),
                 Change::Write => (self.owner, true),
                 Change::SaveNoEntries | Change::Split => (self.owner, self.is_live),
                 Change::Publish => (Owner::Small, self.is_live),
@@ -164,11 +174,11 @@ impl World {
         let time = commit?;
         self.clocks[home] = self.clocks[home].max(time);
         match (home, change) {
-            (MARKS, _) | (_, Change::Split) => {
-                self.has_mark = matches!(change, Change::Cover | Change::Split)
+            (MARKS, _) | (_, Change::Split | Change::Reserve | Change::Spare) => {
+                self.has_mark = matches!(change, Change::Cover | Change::Split | Change::Reserve)
             }
             (_, Change::Write) => self.written_at = time,
-            (_, Change::Cover | Change::Uncover) => (self.written_at, self.note) = (time, None),
+            (_, Change::Cover | Change::Uncover | Change::Use) => (self.written_at, self.note) = (time, None),
             (_, Change::FreeSmall | Change::SaveNoEntries) => {
                 (self.has_entries, self.entries_changed_at, self.note) = (false, time, Some(time));
             }
@@ -238,7 +248,20 @@ impl Model for Scope {
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Change::*;
         steps.extend(
-            [AllocSmall, FreeSmall, Cover, Uncover, Write, SaveNoEntries, Publish, Split].map(Step::Begin),
+            [
+                AllocSmall,
+                FreeSmall,
+                Cover,
+                Reserve,
+                Use,
+                Spare,
+                Uncover,
+                Write,
+                SaveNoEntries,
+                Publish,
+                Split,
+            ]
+            .map(Step::Begin),
         );
         steps.extend([DATA, MARKS].into_iter().flat_map(|home| [Step::Prepare(home), Step::Enact(home)]));
         steps.extend([Step::EnactPart, Step::Ask, Step::Answer, Step::Zero]);

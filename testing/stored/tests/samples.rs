@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use holdfast::collections::Map;
+use holdfast::collections::{Array, Map};
 use holdfast::{Addr, Ptr, Result, Section, Space};
 use holdfast_stored::handles::{Handles, PAGE};
 use holdfast_stored::{Bank, Depot, TELLERS, check, transfer, use_up};
@@ -258,12 +258,46 @@ fn an_old_block_at_its_start_lets_no_stale_handle_into_newer_ones() -> Result<()
 #[test]
 fn a_handle_whose_memory_was_allocated_again_before_the_upgrade_is_refused_after_it() {
     let (_cluster, space, handles) = with_old_handles();
-    for stale in [handles.under_its_like, handles.under_a_larger] {
-        let written = space.run(|section| stale.set(section, 0, &9));
-        holdfast_known::known_issue("old-handle-reused-early", "overwrote", || {
-            assert!(written.is_err(), "it overwrote another block")
-        });
+    let written = space.run(|section| handles.under_its_like.set(section, 0, &9));
+    holdfast_known::known_issue("old-handle-reused-early", "overwrote", || {
+        assert!(written.is_err(), "it overwrote another block")
+    });
+    let read = space.run_read_only(|section| handles.under_a_larger.get(section, 0));
+    holdfast_known::known_issue("old-handle-reused-early", "has read", || {
+        assert!(read.is_err(), "it has read another block")
+    });
+}
+
+#[test]
+fn a_stale_handle_neither_writes_nor_frees_a_larger_block_from_before_the_upgrade() {
+    let (_cluster, space, Handles { under_a_larger: stale, .. }) = with_old_handles();
+    let is_refused =
+        |result: Result<()>| result.is_err_and(|error| error.to_string().contains("was destroyed"));
+    assert!(is_refused(space.run(|section| stale.set(section, 0, &9))));
+    assert!(is_refused(space.run(|section| stale.get(section, 0).map(drop))));
+    assert!(is_refused(space.run(|section| stale.destroy(section))));
+}
+
+/// C++ made a page of elements, and then lowered the handle's count.
+#[test]
+fn an_old_array_that_was_lengthened_to_align_it_can_be_written() -> Result<()> {
+    let (_cluster, space, handles) = with_old_handles();
+    let page = handles.live.iter().find(|trio| trio.array.len() == PAGE / 8).unwrap().array;
+    let mut words: [u32; 8] = holdfast::bytemuck::cast(page);
+    (words[2], words[6]) = (3, 64);
+    let aligned: Array<[u64; 8]> = holdfast::bytemuck::cast(words);
+    space.run(|section| aligned.set(section, 2, &[9; 8]))?;
+    space.run(|section| aligned.destroy(section))
+}
+
+#[test]
+fn one_shard_of_an_old_queue_can_be_written() -> Result<()> {
+    let (_cluster, space, handles) = with_old_handles();
+    let queue = handles.live.iter().find(|trio| trio.queue.shard_count() == 40).unwrap().queue;
+    for index in [0, 1, 39] {
+        space.run(|section| queue.shard(index)?.push(section, 1, &1))?;
     }
+    Ok(())
 }
 
 /// The directories of release 0.3.0. Its turn lasts while the file is open.

@@ -12,7 +12,8 @@ use holdfast_wire::space::LINE_BYTES;
 
 use super::block::Header;
 use super::handle::{Handle, Kind};
-use crate::space::witnesses::{Proof, Witness, was_destroyed};
+use crate::heap::books::{GRANULE, PAGE};
+use crate::space::witnesses::{Fit, Proof, Witness, was_destroyed};
 use crate::{Addr, AsyncSection, Ptr, Result, chance};
 
 const SERIAL_BITS: u32 = 40;
@@ -48,8 +49,24 @@ impl Handle {
         let len = self.block_bytes(unit_bytes);
         // It is the block's last word, so that a small overrun misses it.
         let addr = Addr(self.addr.wrapping_add(len).wrapping_sub(8));
-        let proof = self.serial().map_or(Proof::OldBlock { len }, |serial| Proof::Seal { addr, serial });
+        let proof = match self.serial() {
+            Some(serial) => Proof::Seal { addr, serial },
+            None => Proof::OldBlock { len, fit: self.fit(len) },
+        };
         Witness { collection: self.addr(), proof }
+    }
+
+    fn fit(&self, len: u64) -> Fit {
+        // Every block is aligned to a granule.
+        let may_need_alignment =
+            self.value_bytes > 0 && u64::from(self.value_bytes).is_multiple_of(2 * GRANULE);
+        if self.is(Kind::Shard) {
+            Fit::Within
+        } else if self.is(Kind::Array) && may_need_alignment && len < PAGE {
+            Fit::ExactOr((PAGE as u32).next_multiple_of(self.value_bytes))
+        } else {
+            Fit::Exact
+        }
     }
 
     /// Writes the serial into a collection that has just been allocated.

@@ -86,18 +86,25 @@ impl Block {
 
     /// Enters the block and zeroes its memory, unless something is in the way.
     pub async fn take(&self, memory: &mut impl Memory) -> Result<bool> {
-        // A hint may outlast a growth that the cluster has gone back on.
-        if !self.books.holds(&self.data) || memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0)
-        {
+        if !self.enter(memory).await? {
             return Ok(false);
         }
-        self.record(memory, Some(Era::New))?;
         // Programs can write to memory that nobody allocated, so what `release` left cannot be trusted.
         match len_of(&self.data) {
             len if len < PAGE => memory.write(self.data.start, &[0; PAGE as usize][..len as usize])?,
             _ => memory.zero(self.data.clone())?,
         }
         Ok(true)
+    }
+
+    /// The same, but its memory stays as it is.
+    pub async fn enter(&self, memory: &mut impl Memory) -> Result<bool> {
+        // A hint may outlast a growth that the cluster has gone back on.
+        if !self.books.holds(&self.data) || memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0)
+        {
+            return Ok(false);
+        }
+        self.record(memory, Some(Era::New)).map(|()| true)
     }
 
     /// Strikes out a block that is in the books, and lets the homes drop its pages. Those of a small one they find
@@ -111,7 +118,7 @@ impl Block {
     }
 
     /// Enters the block as one of this era. None strikes it out.
-    pub(super) fn record(&self, memory: &mut impl Memory, era: Option<Era>) -> Result<()> {
+    pub fn record(&self, memory: &mut impl Memory, era: Option<Era>) -> Result<()> {
         let (books, taken) = (&self.books, era.is_some());
         let mut put = |offset, bytes: &mut [u8]| {
             if !taken {

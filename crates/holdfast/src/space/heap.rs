@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -120,10 +119,10 @@ impl AsyncSection {
         start
     }
 
-    /// A block of whole runs, if there is room.
+    /// A block of whole runs that is not zeroed, if there is room.
     pub(crate) async fn alloc_runs(&mut self, len: u64) -> Result<Option<u64>> {
         let OneCall { section, .. } = &mut OneCall::begin(self);
-        section.take_allocator()?.alloc_in_gap(*section, len, RUN_BYTES).await
+        section.take_allocator()?.reserve_runs(*section, len).await
     }
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
@@ -235,20 +234,20 @@ impl AsyncSection {
         Ok(survey::block_at(section.books(), *section, offset).await?.map(Allocation::from))
     }
 
-    /// Whether one live block of the old era holds all these bytes. At a block's start that reads one line of the books, which no
+    /// The live block of the old era that holds all these bytes. At a block's start that reads one line of the books, which no
     /// other block shares if this one has a page or more.
-    pub(super) async fn is_in_old_block(&mut self, addr: Addr, len: u64) -> Result<bool> {
+    pub(super) async fn old_block_around(&mut self, addr: Addr, len: u64) -> Result<Option<Bytes>> {
         let (offset, books) = (self.books().offset_of(addr), self.books());
         let holds = |block: &Bytes| block.end - offset >= len;
         if self.is_private(offset) {
-            return Ok(false);
+            return Ok(None);
         }
         let block = match survey::block_from(books, self, offset).await? {
             None => self.block_around(offset).await?,
             block => block,
         };
-        let Some(block) = block.filter(holds) else { return Ok(false) };
-        Ok(survey::era_from(books, self, block.start).await? == Some(Era::Old))
+        let Some(block) = block.filter(holds) else { return Ok(None) };
+        Ok((survey::era_from(books, self, block.start).await? == Some(Era::Old)).then_some(block))
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::OneCall;
+use crate::heap::allocator::rounded;
 use crate::heap::books::{self, Era, HEADER_BYTES};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::survey;
@@ -29,13 +30,35 @@ pub(crate) enum Proof {
     /// A word that holds the collection's serial for as long as that lives.
     Seal { addr: Addr, serial: u64 },
     /// One block of the [old era](Era::Old) holds so many bytes from the collection's start. A shorter one has taken its place.
-    OldBlock { len: u64 },
+    OldBlock { len: u64, fit: Fit },
+}
+
+/// Which block an old collection must have, for a section that may write. A salvage may have merged it with others, and it can then be read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    /// It is one shard of a queue.
+    Within,
+    /// One that starts with it, and was allocated for its length.
+    Exact,
+    /// Or for this length, as C++ does to align a small array.
+    ExactOr(u32),
+}
+
+impl Fit {
+    fn allows(self, start: u64, len: u64, block: &Bytes) -> bool {
+        let is_for = |len| block.start == start && rounded(len) == Some(len_of(block));
+        match self {
+            Fit::Within => true,
+            Fit::Exact => is_for(len),
+            Fit::ExactOr(other) => is_for(len) || is_for(other.into()),
+        }
+    }
 }
 
 impl Witness {
     /// For fetching the heap's entry at this address.
     pub fn in_heap(collection: Addr) -> Witness {
-        Witness { collection, proof: Proof::OldBlock { len: 0 } }
+        Witness { collection, proof: Proof::OldBlock { len: 0, fit: Fit::Within } }
     }
 }
 
@@ -92,7 +115,7 @@ impl AsyncSection {
         let mut word = [0; 8];
         let holds = |word: [u8; 8]| match witness.proof {
             Proof::Seal { serial, .. } => word == serial.to_le_bytes(),
-            Proof::OldBlock { len } => {
+            Proof::OldBlock { len, .. } => {
                 Era::of(&word) == Some(Era::Old) && books::block_len(&word) >= Some(len)
             }
         };
@@ -115,7 +138,11 @@ impl AsyncSection {
                 word == serial.to_le_bytes()
             }
             // Boxed, so that the rare path does not make every operation's future larger.
-            Proof::OldBlock { len } => Box::pin(self.is_in_old_block(witness.collection, len)).await?,
+            Proof::OldBlock { len, fit } => {
+                let block = Box::pin(self.old_block_around(witness.collection, len)).await?;
+                let start = self.books().offset_of(witness.collection);
+                block.is_some_and(|block| self.is_read_only() || fit.allows(start, len, &block))
+            }
         };
         if !holds {
             return Err(was_destroyed(witness.collection));
@@ -147,7 +174,7 @@ impl AsyncSection {
         let start = self.books().offset_of(witness.collection);
         let len = match witness.proof {
             Proof::Seal { addr, .. } => addr.0.saturating_sub(witness.collection.0),
-            Proof::OldBlock { len } => len,
+            Proof::OldBlock { len, .. } => len,
         };
         match &self.heap.witnesses.guess_arrays(start..start.saturating_add(len))[..] {
             [] => Ok(()),

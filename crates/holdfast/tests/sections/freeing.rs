@@ -106,3 +106,20 @@ fn a_large_collection_leaves_no_page_and_spares_the_blocks_amid_it() {
     await_at_most(&cluster, PAGE);
     space.begin().unwrap().alloc_at(at(0), space.len_bytes() as usize).unwrap();
 }
+
+#[test]
+fn data_that_was_placed_by_hand_outlasts_a_block_on_its_page() {
+    let (_cluster, space) = start();
+    let (block, word) = (at(STRIPE), at(STRIPE + 2048));
+    set(&space, word, 77);
+    space.run(|section| section.alloc_at(block, 16).and_then(|()| put(section, block, 1))).unwrap();
+    space.run(|section| section.free(block)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while current(&space, block) != 0 && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(100));
+    }
+    let found = current(&space, word);
+    holdfast_known::known_issue("free-zeroes-hand-data", "was zeroed", || {
+        assert!(found == 77, "it was zeroed")
+    });
+}

@@ -216,7 +216,7 @@ fn a_load_finds_an_older_block_from_within_and_is_refused_where_there_is_none() 
     assert_eq!(look_up(live + 50_000), Ok(Some(live)));
 }
 
-/// One record lists 2,036 arenas.
+/// One record lists 1,272 arenas, and in release 0.4.0 it was 2,036.
 #[test]
 fn a_load_takes_more_short_stretches_than_one_record_lists() {
     const ARENAS: u64 = 2100;
@@ -248,5 +248,65 @@ fn a_load_takes_more_short_stretches_than_one_record_lists() {
     while !is_all_free(&space) {
         assert!(began.elapsed() < space.timeout(), "a record is left");
         thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_load_changes_only_the_pages_that_its_blocks_have_had() {
+    const PAGES: u64 = 2048;
+    let cluster = Cluster::start(1, HOMES);
+    let mut options = holdfast::Options::default();
+    options.check_writes = Some(false);
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(std::time::Duration::from_secs(120));
+    // The load's record is an ordinary block, which then finds room below these.
+    let words = Vec::from_iter((256..PAGES).map(|page| at(page * PAGE + 2048)));
+    let low = space
+        .run(|section| section.alloc_at(at(255 * PAGE), PAGE as usize).map(|()| at(255 * PAGE)))
+        .unwrap();
+    for (len, ending) in
+        [32, 100_000].into_iter().flat_map(|len| ["dropped", "lost", "committed"].map(|it| (len, it)))
+    {
+        space.run(|section| words.iter().try_for_each(|&word| put(section, word, 77))).unwrap();
+        let mut load = space.begin_load().unwrap();
+        let block = load.alloc(len, Addr::NULL).unwrap();
+        put(&mut load, block, 1).unwrap();
+        let used = block..block + (len as u64).next_multiple_of(PAGE);
+        let (inside, beside): (Vec<Addr>, Vec<Addr>) = words.iter().partition(|word| used.contains(word));
+        assert!(!inside.is_empty(), "the arena lies elsewhere");
+        assert_eq!(get(&mut load, used.end + 2048), Ok(77));
+        match ending {
+            "committed" => load.commit().unwrap(),
+            "lost" => {
+                // It conflicts only once its chunks are saved.
+                get(&mut load, low).unwrap();
+                let mut commit = Box::pin(load.as_async().commit());
+                let is_saved = || current(&space, block) == 1;
+                let spoil = |context: &mut std::task::Context| {
+                    if is_saved() {
+                        run_apart(&space, |section| bump(section, low, 1)).unwrap();
+                    }
+                    commit.as_mut().poll(context)
+                };
+                assert!(is_conflict(holdfast::block_on(std::future::poll_fn(spoil))));
+            }
+            _ => {}
+        }
+        drop(load);
+        if ending == "committed" {
+            assert!(inside.iter().all(|&word| current(&space, word) == 0));
+            space.run(|section| section.free(block)).unwrap();
+        }
+        // This sweeps, and the homes then reclaim what they will.
+        space
+            .load(|section| section.alloc(PAGE as usize, Addr::NULL).and_then(|it| section.free(it)))
+            .unwrap();
+        thread::sleep(std::time::Duration::from_millis(if len == 32 { 2000 } else { 0 }));
+        assert!(len == 32 || current(&space, block) == 0, "{ending}");
+        let count_lost = |section: &mut Section| {
+            section.prefetch(&Vec::from_iter(beside.iter().map(|&word| (word, 8))))?;
+            beside.iter().try_fold(0, |lost, &word| get(section, word).map(|it| lost + u32::from(it != 77)))
+        };
+        assert_eq!(space.run_read_only(count_lost), Ok(0), "a load of {len} bytes was {ending}");
     }
 }

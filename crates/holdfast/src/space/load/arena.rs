@@ -20,6 +20,8 @@ const MAX_DENSE_BYTES: u64 = 256 << 20;
 
 pub(super) struct Arena {
     pub data: Bytes,
+    /// The end of the last page that a block has had. What lies beyond is not the load's to change: a program may have placed it by hand.
+    pub used_end: u64,
     bytes: MmapMut,
     /// As the books will have them, run after run.
     entries: MmapMut,
@@ -68,6 +70,7 @@ impl Arena {
             runs: zeroed(len_of(&data) / RUN_BYTES * size_of::<Run>() as u64)?,
             used_runs: BTreeSet::new(),
             long_blocks: BTreeMap::new(),
+            used_end: data.start,
             data,
         })
     }
@@ -83,6 +86,7 @@ impl Arena {
         self.run_at(offset).written |= page_bit(offset);
         for page in offset / PAGE + 1..(offset + from.len() as u64).div_ceil(PAGE) {
             self.run_at(page * PAGE).written |= page_bit(page * PAGE);
+            self.used_end = self.used_end.max((page + 1) * PAGE);
         }
     }
 
@@ -120,6 +124,7 @@ impl Arena {
 
     /// The block's memory must be free, and is then zero.
     pub fn enter(&mut self, block: Bytes) {
+        self.used_end = self.used_end.max(block.end.next_multiple_of(PAGE));
         let is_long = len_of(&block) >= RUN_BYTES;
         for part in parts_of(&block) {
             books::fill_inside(self.entries_mut(&part));
@@ -182,7 +187,10 @@ impl Arena {
                 let skipped = if start == self.data.start { HEADER_BYTES } else { 0 };
                 let entries =
                     &self.entries[self.entry_index(start) + skipped..self.entry_index(start + RUN_BYTES)];
-                pieces.push((books.entry_at(start) + skipped as u64, entries));
+                // A home takes zeros that are written to a page's entries for a free there.
+                let last = entries.iter().rposition(|&byte| byte != 0);
+                let len = last.map_or(0, |last| (last + 1).next_multiple_of(ENTRY_BYTES as usize));
+                pieces.push((books.entry_at(start) + skipped as u64, &entries[..len]));
             }
         }
         pieces.retain(|(_, bytes)| bytes.iter().any(|&byte| byte != 0));

@@ -131,15 +131,15 @@ impl AsyncSection {
         self.load.as_ref().is_some_and(|load| load.heap.find(offset).is_some())
     }
 
-    /// For bindings: the process's copy of the page that holds `addr`, if a load has reserved that. It follows the try's writes,
+    /// For bindings: the process's copy of the page that holds `addr`, if a load's blocks have reached that. It follows the try's writes,
     /// and may be read until the commit begins or the try ends.
     #[doc(hidden)]
     pub fn private_page(&mut self, addr: crate::Addr) -> Option<*const u8> {
         let offset = self.inside(addr, 1)?;
-        Some(self.load.as_mut()?.heap.arena_at(offset)?.page_at(offset))
+        Some(self.load.as_mut()?.heap.used_arena_at(offset)?.page_at(offset))
     }
 
-    /// Has `access` work on the arena in which the range starts. None if there is no such arena.
+    /// Has `access` work on the arena in whose used part the range starts. None if there is no such arena.
     #[inline]
     fn access_private(
         &mut self,
@@ -147,7 +147,7 @@ impl AsyncSection {
         len: usize,
         access: impl FnOnce(&mut Arena),
     ) -> Option<Result<()>> {
-        let arena = self.load.as_mut()?.heap.arena_at(offset)?;
+        let arena = self.load.as_mut()?.heap.used_arena_at(offset)?;
         if len as u64 <= arena.data.end - offset && self.attempt.check().is_ok() {
             access(arena);
             return Some(Ok(()));
@@ -319,14 +319,14 @@ impl AsyncSection {
         self.catch_up().await?;
         let others = self.others();
         let mut shortage = Shortage::default();
+        let heap = std::mem::take(&mut self.loading().heap);
         for record in &mut records {
-            while let Err(error) = record.take_turn(&others).await {
+            while let Err(error) = record.take_turn(&others, &heap).await {
                 if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {
                     return Err(error);
                 }
             }
         }
-        let heap = std::mem::take(&mut self.loading().heap);
         let pieces = Vec::from_iter(heap.arenas().iter().flat_map(|arena| arena.pieces(self.books())));
         let mut unsaved = &pieces[..];
         loop {

@@ -51,6 +51,17 @@ impl PrivateHeap {
         Some(&mut self.arenas[index])
     }
 
+    /// The same, if a block has had that page.
+    #[inline]
+    pub fn used_arena_at(&mut self, offset: u64) -> Option<&mut Arena> {
+        self.arena_at(offset).filter(|arena| offset < arena.used_end)
+    }
+
+    /// What blocks have had of the arena that starts there.
+    pub fn used_part(&self, start: u64) -> Bytes {
+        start..self.find(start).map_or(start, |index| self.arenas[index].used_end)
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         self.arenas.iter().map(|arena| len_of(&arena.data)).sum()
     }

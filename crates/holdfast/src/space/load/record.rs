@@ -13,9 +13,10 @@ use holdfast_wire::Epoch;
 use holdfast_wire::space::RUN_BYTES;
 
 use super::Sections;
+use super::private_heap::PrivateHeap;
 use crate::chance::unshared;
 use crate::heap::block::Block;
-use crate::heap::memory::{Bytes, Memory};
+use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::{RootValue, roots, survey};
 use crate::{Addr, AsyncSection, Error, Result};
 
@@ -26,7 +27,10 @@ const RECORD_BYTES: u64 = 32 << 10;
 const OWNER_AT: u64 = 64;
 /// The start and the end of each.
 const ARENAS_AT: u64 = 128;
+/// Release 0.4.0 and those before list arenas up to the end.
 const MAX_ARENAS: u64 = (RECORD_BYTES - ARENAS_AT) / 16;
+/// For each, how many of its first bytes the load may have changed.
+const USED_AT: u64 = 20 << 10;
 /// The last line counts the chunks, so that rivals see the load get on. Only release 0.2.0 lists arenas there.
 const CHUNKS_AT: u64 = RECORD_BYTES - 64;
 
@@ -60,17 +64,24 @@ pub(super) struct Owner {
     cluster: u64,
     arenas: u64,
     rank: Rank,
+    /// Whether the record says how much of each arena is used. Earlier releases zero all of it, and leave this word alone.
+    lists_use: bool,
 }
 
 impl Owner {
     async fn read(section: &mut AsyncSection, record: Addr) -> Result<Owner> {
-        let [id, turn, epoch, cluster, arenas, born, lot] = read_words(section, record + OWNER_AT).await?;
-        Ok(Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]) })
+        let [id, turn, epoch, cluster, arenas, born, lot, lists_use] =
+            read_words(section, record + OWNER_AT).await?;
+        Ok(Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]), lists_use: lists_use == 1 })
     }
 
     fn write(self, section: &mut AsyncSection, record: Addr) -> Result<()> {
-        let Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]) } = self;
-        write_words(section, record + OWNER_AT, &[id, turn, epoch, cluster, arenas, born, lot])
+        let Owner { id, turn, epoch, cluster, arenas, rank: Rank([born, lot]), lists_use } = self;
+        write_words(
+            section,
+            record + OWNER_AT,
+            &[id, turn, epoch, cluster, arenas, born, lot, lists_use.into()],
+        )
     }
 
     /// Whether the load has been published, or never can be.
@@ -108,8 +119,15 @@ pub(super) struct Record {
 
 impl Record {
     pub async fn open(sections: &Sections, id: u64, epoch: Epoch, rank: Rank) -> Result<Record> {
-        let owner =
-            Owner { id, turn: new_turn(), epoch, cluster: sections.space.cluster_hash(), arenas: 0, rank };
+        let owner = Owner {
+            id,
+            turn: new_turn(),
+            epoch,
+            cluster: sections.space.cluster_hash(),
+            arenas: 0,
+            rank,
+            lists_use: true,
+        };
         let link = async move |section: &mut AsyncSection| {
             let next = first(section).await?;
             let addr = section.alloc(RECORD_BYTES as usize, section.near_root(ROOT_NAME)).await?;
@@ -137,11 +155,15 @@ impl Record {
     }
 
     pub fn is_full(&self) -> bool {
-        self.stored_arena(self.owner.arenas) == self.addr + CHUNKS_AT
+        self.stored_arena(self.owner.arenas) == self.addr + USED_AT
     }
 
     fn stored_arena(&self, index: u64) -> Addr {
         self.addr + ARENAS_AT + 16 * index
+    }
+
+    fn stored_use(&self, index: u64) -> Addr {
+        self.addr + USED_AT + 8 * index
     }
 
     async fn arenas(&self, section: &mut AsyncSection) -> Result<Vec<Bytes>> {
@@ -184,16 +206,30 @@ impl Record {
     }
 
     /// Call before the first chunk. Copies of the process that were made since its last step would each save other bytes.
-    pub async fn take_turn(&mut self, sections: &Sections) -> Result<()> {
-        let record = *self;
+    ///
+    /// It zeroes what blocks have had of each arena, and notes that for the sweep.
+    pub async fn take_turn(&mut self, sections: &Sections, heap: &PrivateHeap) -> Result<()> {
         let owner = Owner { turn: new_turn(), ..self.owner };
-        let take = async move |section: &mut AsyncSection| {
-            record.validate(section).await?;
-            owner.write(section, record.addr)
-        };
-        sections.begin().run(take).await?;
-        self.owner = owner;
-        Ok(())
+        let mut section = sections.begin();
+        loop {
+            let taken = self.write_turn(&mut section, owner, heap).await;
+            if section.finish(taken.is_ok()).await? {
+                return taken.map(|()| self.owner = owner);
+            }
+        }
+    }
+
+    async fn write_turn(&self, section: &mut AsyncSection, owner: Owner, heap: &PrivateHeap) -> Result<()> {
+        section
+            .prefetch(&[(self.addr + OWNER_AT, (ARENAS_AT - OWNER_AT + 16 * owner.arenas) as usize)])
+            .await?;
+        self.validate(section).await?;
+        for (index, arena) in (0..).zip(self.arenas(section).await?) {
+            let used = heap.used_part(arena.start);
+            write_words(section, self.stored_use(index), &[len_of(&used)])?;
+            section.zero(used)?;
+        }
+        owner.write(section, self.addr)
     }
 
     pub fn count_chunk(&self, section: &mut AsyncSection) -> Result<()> {
@@ -211,7 +247,11 @@ impl Record {
         if let Some(last) = self.owner.arenas.min(MAX_ARENAS).checked_sub(1) {
             let [start, end] = read_words(section, self.stored_arena(last)).await?;
             Owner { turn: 0, arenas: last, ..self.owner }.write(section, self.addr)?;
-            if release(section, start..end).await? {
+            let [used_bytes] = match self.owner.lists_use {
+                true => read_words(section, self.stored_use(last)).await?,
+                false => [u64::MAX],
+            };
+            if release(section, start..end, used_bytes).await? {
                 section
                     .books()
                     .entry_pages(&(start..end))
@@ -225,7 +265,7 @@ impl Record {
             Some(previous) => write_words(section, previous.addr, &[next])?,
             None => set_first(section, Addr(next)).await?,
         }
-        release(section, self.block(section)).await.map(drop)
+        release(section, self.block(section), RECORD_BYTES).await.map(drop)
     }
 }
 
@@ -245,12 +285,13 @@ async fn take_largest(section: &mut AsyncSection, sizes: &RangeInclusive<u64>) -
     }
 }
 
-/// Frees and zeroes the block, and returns whether the books had it. After a salvage they may not.
-async fn release(section: &mut AsyncSection, block: Bytes) -> Result<bool> {
+/// Frees the block, and zeroes so many of its first bytes. Returns whether the books had it: after a salvage they may not.
+async fn release(section: &mut AsyncSection, block: Bytes, used_bytes: u64) -> Result<bool> {
     let books = section.books();
     let is_there = survey::block_from(books, section, block.start).await?.as_ref() == Some(&block);
     if is_there {
-        Block::new(books, block).release(section)?;
+        section.zero(block.start..block.start + used_bytes.min(len_of(&block)))?;
+        Block::new(books, block).record(section, None)?;
     }
     Ok(is_there)
 }

@@ -68,7 +68,7 @@ fn only_one_copy_of_a_process_saves_its_chunks() {
     let mut load = space.begin_load().unwrap();
     load.alloc(LEN, Addr::NULL).unwrap();
     let mut copy = load.0.loading().record.unwrap();
-    block_on(copy.take_turn(&load.0.others())).unwrap();
+    block_on(copy.take_turn(&load.0.others(), &PrivateHeap::default())).unwrap();
     assert_eq!(load.commit(), Err(Error::Fenced));
 }
 
@@ -87,7 +87,7 @@ fn a_load_does_not_wait_for_its_own_claims() {
         let record = load.0.loading().record.unwrap();
         block_on(record.validate(&mut load.0))?;
         let mut copy = record;
-        block_on(copy.take_turn(&load.0.others()))?;
+        block_on(copy.take_turn(&load.0.others(), &PrivateHeap::default()))?;
         Err::<(), _>(load.fail(Error::Unavailable("done".into())))
     };
     assert_eq!(space.load(build), Err(Error::Unavailable("done".into())));
