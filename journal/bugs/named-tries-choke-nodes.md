@@ -13,4 +13,7 @@ status: fixed
 
 **Test.** In the simulator's `shortages`: `sections_that_take_their_ids_are_refused_while_pages_still_have_room`, `a_follower_with_less_memory_than_its_leaders_has_ids_refused` and `the_ids_of_a_live_program_are_taken_again_once_its_outcomes_have_expired`. A real cluster that 0.4.0 had stopped so served again once its nodes ran this build.
 
-**Cost.** Such sections get `HF_NO_SPACE` at three quarters of the point at which the cluster used to stop. A node that is full of outcomes may use a sixteenth more memory for data. Each prepare tests two more flags. At level 3 a leader knows only of its own node.
+**Cost.** Such sections get `HF_NO_SPACE` at three quarters of the point at which the cluster used to stop. A node that is full of outcomes may use a sixteenth more memory for data. At level 3 a leader knows only of its own node.
+
+Four calm seeds of the simulator took 2,425 million instructions before this fix and those that came with it, and 2,447 million after, by callgrind in the test profile. That is 0.9% more, with the same messages.
+The others are the fixes of wishes, marks, feeds, spills, readers and settling. None was timed on real nodes.

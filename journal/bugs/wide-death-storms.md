@@ -11,6 +11,6 @@ status: fixed
 
 **Fix.** Among over eight participants, those that are not the witness [take turns](../decisions/settling-in-turn.md). The list is made only when tries in doubt hold half of the home's share of the disk.
 
-**Test.** The model `settling`, and the simulator's `settling`. While one home did not answer, 24 and 96 homes sent 3,133 and 36,694 messages before the fix.
+**Test.** The model `settling`, and the simulator's `settling`. While one home did not answer, 24 and 96 homes sent 3,133 and 36,694 messages before the fix. The real case then passed two runs of two, on the same six cores.
 
 **Cost.** Nothing for a commit, and no format changes. If the witness and the first in rank are both away, a wide try is settled 0.4 s later for each such home. If only one participant can hear all the others, that waits for its turn, up to 0.2 s for each home.
