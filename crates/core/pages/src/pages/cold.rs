@@ -321,7 +321,8 @@ impl Pages {
         if (self.tier.is_some() || self.port.is_on())
             && let Body::Warm(content) = &self.stored(page).body
         {
-            let location = Location { file, offset, sum: image_sum(file, content.read(0..PAGE_BYTES)) };
+            let location =
+                Location { file, offset, sum: image_sum(file, content.with_checksum(0..PAGE_BYTES).0) };
             let tier = self.tier.get_or_insert_default();
             tier.images.note_loaded(page, location);
             tier.enqueue(page, 0);

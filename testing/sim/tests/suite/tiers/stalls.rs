@@ -107,3 +107,14 @@ fn new_pages_wait_for_two_followers_that_cannot_fold() {
     }
     scene.await_agreement();
 }
+
+/// Only the comparisons read. Any successor would be colder, and no quicker.
+#[test]
+fn a_leader_whose_late_reads_keep_no_reader_waiting_leads_on() {
+    let mut scene = Scene::all_cold(setup());
+    let leader = scene.world.leader(GroupId::Home(0)).unwrap();
+    scene.inflict(Fault::ReadsCrawl, leader);
+    let is_slow = |world: &World| world.node(leader).unwrap().status(false).limp == Some(Limp::SlowDisk);
+    assert!(scene.world.run_until(5 * SECOND, is_slow));
+    assert!(!scene.world.run_until(5 * SECOND, |world| world.leader(GroupId::Home(0)) != Some(leader)));
+}
