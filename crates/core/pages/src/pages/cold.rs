@@ -97,7 +97,7 @@ impl Capture {
 }
 
 impl Arrival {
-    fn image(&self) -> Option<[u8; PAGE_BYTES]> {
+    pub(super) fn image(&self) -> Option<[u8; PAGE_BYTES]> {
         let Location { file, sum, .. } = self.location;
         let is_intact = |bytes: &&[u8]| image_sum(file, bytes) == sum || planted(Bug::PageReadUnchecked);
         self.bytes.as_deref().filter(is_intact)?.try_into().ok()

@@ -216,11 +216,25 @@ impl Pages {
         if self.zeroing.find(place).is_some() || matches!(images.get(&place), Some(None)) {
             return None;
         }
-        let bytes = images.remove(&place).flatten().and_then(|image| self.resolve_for_stream(&image));
+        let image = images.remove(&place).flatten();
+        let bytes = image.as_ref().and_then(|image| self.resolve_for_stream(image));
         if bytes.is_none() {
             self.ask_for(page_at(place), Want::Walk);
+            if image.is_some_and(|it| it.image().is_none()) {
+                self.ask_for_bad_images(at);
+            }
         }
         bytes
+    }
+
+    /// Damage seldom ends with one page, and many are replaced as quickly as one.
+    fn ask_for_bad_images(&mut self, at: usize) {
+        let images = &mut self.streams[at].images;
+        let bad = images.iter().filter(|(_, image)| image.as_ref().is_some_and(|it| it.image().is_none()));
+        for place in Vec::from_iter(bad.map(|(&place, _)| place)) {
+            self.streams[at].images.remove(&place);
+            self.ask_for(page_at(place), Want::Walk);
+        }
     }
 
     /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if

@@ -187,3 +187,26 @@ fn a_page_with_a_refused_block_of_zeros_is_not_left_on_the_disk() {
     scene.await_sound_disk(0);
     assert_eq!(scene.processes(), processes, "the node has restarted");
 }
+
+#[test]
+fn a_replica_that_its_group_needs_outlasts_wide_rot_and_long_read_errors() {
+    for is_rotten in [true, false] {
+        let mut scene = Scene::all_cold(one_home());
+        let leader = scene.world.leader(HOME).unwrap();
+        scene.world.kill(Peer::Node((leader + 1) % 3), Death::PowerLoss);
+        let processes = scene.processes();
+        match is_rotten {
+            true => (0..WARM_PAGES / 5).for_each(|page| scene.flip(leader, page)),
+            false => scene.world.drive(leader).spoilt_read_share = 1.0,
+        }
+        for _ in 0..3 {
+            scene.assert_whole(0..PAGES);
+            scene.world.run_for(10 * SECOND);
+        }
+        scene.world.drive(leader).spoilt_read_share = 0.0;
+        scene.await_sound_disk(leader);
+        scene.count_up();
+        scene.assert_whole(0..PAGES);
+        assert_eq!(scene.processes(), processes, "a node has restarted");
+    }
+}

@@ -117,6 +117,11 @@ impl Room {
             && self.paging.is_some_and(|it| it.pinned_bytes > self.most_pinned_bytes())
     }
 
+    /// Whether it has pinned all that a follower may.
+    pub(crate) fn has_no_memory_left(&self) -> bool {
+        self.is_choked(Taker::Essential)
+    }
+
     /// Whether so many pages could be held only if some were cold.
     pub(crate) fn needs_eviction(&self, pages: u64) -> bool {
         self.paging.is_some() && pages > self.most_warm_pages()

@@ -10,7 +10,7 @@ use holdfast_wire::status::Search;
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::election::SteppedDown;
-use crate::replica::repair::{Damage, Draft, Mending};
+use crate::replica::repair::{Damage, Draft, Mending, Rescue};
 use crate::replica::stored::Stored;
 use crate::replica::{Mode, Replica};
 
@@ -41,7 +41,8 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         let is_running = self.mode(cx) == Mode::Normal && !M::is_salvage(cx);
-        if !is_running || self.rescue.has_been_stuck_for(2 * cx.timers.give_up, cx) {
+        let is_stuck = self.rescue.has_been_stuck_for(2 * cx.timers.give_up, cx);
+        if !is_running || (is_stuck && !Rescue::<M>::is_needed(&self.core, cx)) {
             return self.give_up_unreadable_pages(is_running, cx);
         }
         self.rescue.advance(&self.core, cx);

@@ -13,9 +13,15 @@ use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::core::Core;
 
-/// Each is pinned in memory until the next base, and a fold finds them one by one. With more, a copy is the better repair.
+/// Each is pinned in memory until the next base. With more, a copy is the better repair.
 const MOST_PAGES: usize = 256;
 const MEMORY_ONE_IN: u64 = 16;
+/// A replica that [is needed](Rescue::is_needed) cannot take one.
+const NEEDED_MEMORY_ONE_IN: u64 = 4;
+
+fn is_heard<S>(node: NodeId, cx: &Host<S>) -> bool {
+    cx.estimates.heard_at(node).is_some_and(|at| cx.clock.now < at + cx.timers.outage)
+}
 
 pub(in crate::replica) struct Rescue<M> {
     /// The pages that could not be read, as of the last tick. Ascending.
@@ -66,20 +72,28 @@ impl<M: StateMachine> Rescue<M> {
         self.is_under_way() && cx.clock.now >= self.stuck_since + time
     }
 
+    /// Whether some voter is away, so that the group would stop if this replica were set aside, or its node started again.
+    pub fn is_needed(core: &Core, cx: &Host<M::Shared>) -> bool {
+        let is_present = |node| node != core.me && core.counts(node) && is_heard(node, cx);
+        let members = core.members();
+        !members.has_quorum(is_present) && members.voters.iter().any(|&it| it != core.me && !is_present(it))
+    }
+
     /// Asks the peers in turn.
     pub fn advance(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
         self.fetch.take_if(|fetch| cx.clock.now >= fetch.moved_at + cx.timers.outage);
-        let most_pages = MOST_PAGES.min((cx.room.most_warm_pages() / MEMORY_ONE_IN) as usize);
+        let part = |one_in| (cx.room.most_warm_pages() / one_in) as usize;
+        let is_needed = Self::is_needed(core, cx) && !cx.room.has_no_memory_left();
+        let most_pages =
+            if is_needed { part(NEEDED_MEMORY_ONE_IN) } else { MOST_PAGES.min(part(MEMORY_ONE_IN)) };
         if self.fetch.is_none() && cx.clock.now >= self.retry_at && self.replaced < most_pages {
-            let is_heard = |node: &NodeId| {
-                cx.estimates.heard_at(*node).is_some_and(|at| cx.clock.now < at + cx.timers.stall)
-            };
             let peers = core.members().all().filter(|&node| node != core.me);
-            let Some(source) = peers.min_by_key(|node| (!is_heard(node), *node <= self.last_source, *node))
+            let Some(source) =
+                peers.min_by_key(|node| (!is_heard(*node, cx), *node <= self.last_source, *node))
             else {
                 return;
             };
-            let only = self.pages.iter().copied().take(most_pages - self.replaced).collect();
+            let only = self.pages.iter().copied().take(MOST_PAGES.min(most_pages - self.replaced)).collect();
             self.fetch = Some(Fetch::begin(core.group, source, only, false, cx));
             self.last_source = source;
         }
