@@ -278,3 +278,35 @@ fn a_cursor_is_right_or_refused_in_a_state_before_the_one_that_gave_it() {
     }
     println!("{refused} parts were refused");
 }
+
+#[test]
+fn a_snapshot_from_before_a_load_refuses_the_handle_of_a_map_that_the_load_has_made() {
+    let cluster = Cluster::start(1, HOMES);
+    let space = attach(&cluster);
+    space.set_timeout(Duration::from_secs(120));
+    let (mut load, mut snapshots) = (space.begin_load().unwrap(), Vec::new());
+    let map = loop {
+        let mut build = || {
+            let map = Map::<u64, u64>::create(&mut load, 0)?;
+            map.insert(&mut load, &1, &1)?;
+            load.root_set("map", map.addr())?;
+            let mut commit = pin!(load.as_async().commit());
+            block_on(poll_fn(|context| {
+                snapshots.push(space.snapshot(LONG)?);
+                commit.as_mut().poll(context)
+            }))
+            .map(|()| map)
+        };
+        match build() {
+            Ok(map) => break map,
+            Err(error) => assert!(error.is_retryable() && load.retry().is_ok(), "{error}"),
+        }
+    };
+    let sees_it_early = |section: &mut Section| {
+        Ok::<_, Error>(section.root_get("map")?.is_null() && map.get(section, &1)?.is_some())
+    };
+    let is_seen_early = snapshots.iter().any(|snapshot| snapshot.run(sees_it_early) == Ok(true));
+    holdfast_known::known_race("later-handle-sees-load", "was not yet published", || {
+        assert!(!is_seen_early, "a snapshot has read a map that was not yet published")
+    });
+}
