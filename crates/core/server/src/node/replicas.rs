@@ -63,6 +63,8 @@ impl Replicas {
     /// Starts the group's replica, unless there is one.
     pub fn host(&mut self, group: GroupId, start: impl FnOnce() -> Replica) {
         if let Err(place) = self.turns.binary_search_by_key(&group, |turn| turn.group) {
+            // Each takes kilobytes, and spare places are in no count.
+            self.replicas.reserve_exact(1);
             self.replicas.insert(place, start());
             self.turns
                 .insert(place, Turn { group, due_at: Now::ZERO, is_watched: false, unflushed_batch: None });
