@@ -1,7 +1,7 @@
 ---
 status: open
 kind: slow
-summary: At full load, one machine that is two or three times slower than the rest keeps its homes, and sections on the other machines take up to 2.8 s.
+summary: At full load, one machine that is two or three times slower than the rest keeps its homes, and sections on the other machines take up to 3.6 s.
 workaround: Leave the machines some headroom, or remove the slow one.
 tests: [`a_slow_leader_does_not_hold_up_the_other_machines`](../../testing/sim/tests/suite/tail.rs), [`the_failover_of_a_slow_leader_keeps_the_bound`](../../testing/sim/tests/suite/tail.rs)
 ---
@@ -10,6 +10,8 @@ tests: [`a_slow_leader_does_not_hold_up_the_other_machines`](../../testing/sim/t
 **Found by.** A model, in [its study of the slow sections on 64 machines](../runs/tail-on-fleet.md).
 
 **How it shows.** On 64 machines, 78% of the sections over 2 s were queued at one slow machine's homes, or open while those failed over.
+
+In the simulator, six seeds give 2.8 to 3.6 s, and the tests fail above 4 s.
 
 **Cause.** A node whose own work saturates it is not judged late, whatever its peers' state. Its backlog grows until it seems silent, and its homes then fail over with that backlog.
 

@@ -30,5 +30,8 @@ Sections that already wait for that line then pass the 2 s. Staged, a line with 
 **Test.** `limping::nor_does_a_leader_of_a_busy_line_that_is_short_of_a_core`, expected to fail. The gateway's fix has `a_useless_gateway_gets_no_turn_among_those_that_might_replace_it`.
 
 **Under other seeds,** `saturated::among_saturated_machines_one_that_fails_or_limps_still_loses_its_homes` failed twice in five. A leader that waited up to 200 ms for a core lost its homes, but a section took 2.12 and 2.23 s, with no busy line. Those runs were not traced.
+Under 24 seeds it failed eight times at `4d75c084`, and in four of those the leader still had its homes after 3 s. A model traced one: the peers' trips had waited 77 ms in queues, which passed for bad spells, and so each trip to the starved leader counted a third.
+Only trips to a peer that is silent or has long rounds now count as spells. Two of the 24 seeds still miss the bound, with 2.1 and 2.4 s, and in none does the leader keep its homes. Leaving out only the trips between two working nodes left five failures.
+That change was not tried on real machines.
 
 In seed 731400925 of `--limps`, at `cb7fbda9`, a leader with waits of up to 141 ms kept its home for all 2.9 s of the fault, and a section took 2.57 s.

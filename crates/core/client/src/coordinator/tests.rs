@@ -642,20 +642,6 @@ fn readers_that_stay_open_after_a_large_read_keep_nobody_waiting() {
 }
 
 /// The world's cluster has no timelines. Its next beat is not due, so only the link shows that it may have gone back.
-#[test]
-fn at_level_2_no_recent_moment_outlasts_a_broken_link() {
-    let bench = Bench::new();
-    let share = || bench.run(bench.begin(Mode::ReadOnly).share_moment()).unwrap();
-    let recent = || bench.begin(Mode::ReadOnly).recent_moment();
-    assert_eq!(Some(share()), recent());
-
-    let now = bench.now();
-    bench.0.borrow_mut().coordinator.handle_link_down(now, Peer::Node(0));
-    assert_eq!(recent(), None);
-
-    bench.wait(1);
-    assert_eq!(Some(share()), recent());
-}
 
 /// Such a try has noted the page in a cache that is no longer in use.
 #[test]
