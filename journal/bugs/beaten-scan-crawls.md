@@ -11,6 +11,7 @@ status: fixed
 
 **The fix.** From its second loss, when it may use no line without a claim, it claims the scan's whole window ahead. The rule of the eighth loss is gone.
 The first form of this fix asked for those lines as a prefetch does. A second model, trying to break it, found that the scan then failed on a dead home beyond its end. So the lines that no try has read are optional, and join the read set only when they are read.
+Those claims also took a program that was 700 ms late from 95 s to over 300 s at a busy line, in `so_does_one_whose_round_trips_take_over_half_a_second`. So a process that limps only guesses.
 
 **Test.** `a_scan_is_read_ahead_however_often_its_section_has_lost`. It counted 16,384 round trips for 1 MiB, and allows 30. `a_scan_that_keeps_losing_needs_neither_the_home_nor_the_lines_beyond_its_end` has the rest.
 

@@ -13,4 +13,4 @@ status: fixed
 
 **Test.** `a_commit_does_not_chase_its_homes_clocks`.
 
-**Cost.** A prepare may carry an older echo, which its home then asks about.
+**Cost.** A prepare may carry an older echo, which its home then asks about. With trips of 700 ms, some tries at two homes were aborted with no conflict, probably for that reason. That was not traced.

@@ -193,7 +193,8 @@ impl<P: Port> Try<P> {
             let known = Lines { page, mask: missing & self.history.scanned_and_to_claim(page) };
             claimed.extend(known.extents());
             let guessed = Lines { page, mask: missing & !known.mask & !self.history.contended_lines(page) };
-            if !self.history.takes_extras() {
+            // The claims of a process that limps hold others up for long.
+            if !self.history.takes_extras() && !self.shared.limps() {
                 unread.extend(guessed.extents());
                 continue;
             }

@@ -641,8 +641,6 @@ fn readers_that_stay_open_after_a_large_read_keep_nobody_waiting() {
     }
 }
 
-/// The world's cluster has no timelines. Its next beat is not due, so only the link shows that it may have gone back.
-
 /// Such a try has noted the page in a cache that is no longer in use.
 #[test]
 fn notices_are_heeded_for_what_a_try_of_an_earlier_timeline_has_fetched_ahead() {
