@@ -53,6 +53,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [forgetful-voters](decisions/forgetful-voters.md): no running process vouches for another's lost disk, which also ends [rejected-majority](bugs/rejected-majority.md)
 - [upgrades](decisions/upgrades.md): one level for the whole cluster, raised in two steps
 - [third-level](decisions/third-level.md): what a release that no longer speaks level 1 had to learn
+- [settling-in-turn](decisions/settling-in-turn.md): settling a dead program's wide tries with messages that grow as the homes do
 - [fourth-level](decisions/fourth-level.md): what went with level 2, and what had to stay
 - [release](decisions/release.md): what is packed, and how it is tested
 - [staging-under-load](runs/staging-under-load.md): tests of commands that failed on a crowded machine
@@ -173,6 +174,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [debugging-tools](decisions/debugging-tools.md): names of sections, gdb and ThreadSanitizer
 - [python](decisions/python.md): tries that cannot be misused in a language without lifetimes, and the rate into NumPy
 - [dispatch](decisions/dispatch.md): the solver's sections
+- [reverting-on-request](decisions/reverting-on-request.md): an exception reverts outer variables only if the body asks for that
 
 ## Operating
 - [keys](decisions/keys.md): roles in a connection's name, and revocations that need no log, which ends [one-key-no-roles](bugs/one-key-no-roles.md)
@@ -195,6 +197,8 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [commands-act-on-facts](decisions/commands-act-on-facts.md): `force`, `run`, `up` and a first start get the fact or refuse, where they guessed from timing
 - [jobs](decisions/jobs.md): one command for a job, what Slurm does when a machine dies, and knowing where the newest state is
 - [output-links](decisions/output-links.md): writing through links, and where the systemd unit keeps the data
+- [backup-pasts](decisions/backup-pasts.md): a backup adds only to its own past, which the voters' incarnations show
+- [bad-cold-pages](decisions/bad-cold-pages.md): a cold page that cannot be read is taken from a peer
 
 ## Knowing that it is right
 - [model-check](decisions/model-check.md): checking the commit protocol before there was code
@@ -214,6 +218,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [bench-peers](decisions/bench-peers.md): making the peers fast
 
 ## Runs and reviews that found bugs
+- [cold-pages-forced](runs/cold-pages-forced.md): the staged tests and the seeds with every page cold
 - [checks-0.4-core](runs/checks-0.4-core.md): attempts to break timelines and the upgrade to level 3, and their changed tests
 - [checks-0.4-library](runs/checks-0.4-library.md): attempts to break serials, roots, queues, unwatched calls and Python's interruptions, then the ordered map, locks, barriers, a queue's calls and spare bytes, and their changed tests
 - [bugs-simulator](runs/bugs-simulator.md): the simulator, among them the ones that lost data
