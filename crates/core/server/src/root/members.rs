@@ -165,7 +165,10 @@ impl Members {
             beat.readers.horizon = beat.readers.horizon.min(issuer.latest());
             if !Peer::Compute(compute.peer).is_trusted() {
                 // All of this reaches the others in the pulse.
-                beat.readers.older.truncate(Readers::MAX_LISTED);
+                let Readers { horizon, older } = &mut beat.readers;
+                let before_horizon = older.partition_point(|stamp| stamp < horizon);
+                older.drain(before_horizon.min(Readers::MAX_OLDER)..before_horizon);
+                older.truncate(Readers::MAX_LISTED);
                 beat.delay = None;
             }
             issuer.hear(beat.epoch, beat.readers.horizon);
