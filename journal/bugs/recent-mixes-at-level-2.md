@@ -12,4 +12,4 @@ That was found by reading, and fits the failure. Our first guess had been a rest
 
 **Cost.** Until the upgrade is finished, a recent section needs the root once after each such break.
 
-**Test.** `at_level_2_no_recent_moment_outlasts_a_broken_link` stages the order.
+**Test.** A unit test staged the order. It went with the fix when [level 2 did](../decisions/fourth-level.md), and the case `go-back-with-warm-cache` still goes back to such a directory.

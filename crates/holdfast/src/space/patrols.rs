@@ -273,10 +273,11 @@ impl Drop for Visit {
 impl AsyncSection {
     /// The try's visit to this queue.
     pub(crate) fn visit(&mut self, key: Key, search: Search) -> &Visit {
-        if self.visits.last().is_none_or(|visit| visit.key != key) {
-            self.visits.push(Visit::begin(self.space(), key, search));
-        }
-        self.visits.last().expect("there is one now")
+        let last = self.queues.as_ref().and_then(|queues| queues.visits.last());
+        let new = last.is_none_or(|visit| visit.key != key).then(|| Visit::begin(self.space(), key, search));
+        let visits = &mut self.queues.get_or_insert_default().visits;
+        visits.extend(new);
+        visits.last().expect("there is one now")
     }
 
     /// Waits until the queue, which the try is visiting, has been searched since the last fence. It fails with a conflict as soon as

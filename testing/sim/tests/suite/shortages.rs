@@ -243,7 +243,7 @@ fn pages_that_were_freed_leave_no_marks_that_fill_the_memory() {
 /// Node 2 has cold pages, and a disk of so many times its data. Its replay stands still while more is written than that disk holds.
 /// Returns how much of the disk was free then, in hundredths of the data.
 fn rejoin_after_a_long_replay(disk_per_byte: u8) -> u64 {
-    const PAGES: u64 = 24 * PAGES_PER_RUN;
+    const PAGES: u64 = 40 * PAGES_PER_RUN;
     let mut setup = Setup { replay_step: Some(5000), memory_budget_bytes: 256 << 10, ..setup(6, 0) };
     setup.memory_limit_bytes = (256 << 10) + PAGES / 3 * PAGE * 13 / 10;
     setup.storage.log_limit_bytes = None;
@@ -260,11 +260,11 @@ fn rejoin_after_a_long_replay(disk_per_byte: u8) -> u64 {
             assert!(await_end(world, section));
         }
     };
-    overwrite(&mut world, disk_per_byte - 1);
+    overwrite(&mut world, 5);
     world.kill(Peer::Node(2), Death::Killed);
     world.drive(2).stalls_replay = true;
     world.start(2);
-    overwrite(&mut world, disk_per_byte - 1);
+    overwrite(&mut world, 5);
     let free_bytes = disk_bytes - world.disk(2).used_bytes();
     world.drive(2).stalls_replay = false;
     overwrite(&mut world, 1);
@@ -285,5 +285,7 @@ fn a_cold_node_that_logs_during_its_replay_leaves_room_for_its_spills() {
 
 #[test]
 fn a_cold_node_on_a_small_disk_rejoins_after_a_long_replay() {
-    rejoin_after_a_long_replay(3);
+    for disk_per_byte in [2, 3, 4] {
+        rejoin_after_a_long_replay(disk_per_byte);
+    }
 }
