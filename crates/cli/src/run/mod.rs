@@ -30,6 +30,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::cluster::Cluster;
 use self::copies::{Copies, Progress};
+use self::pending::Pending;
 use self::record::Record;
 pub use self::record::{check_saved, level_of_run};
 use self::site::Site;
@@ -154,20 +155,24 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
 fn bring_up<'a>(args: &mut Args, site: &'a Site, stop: &AtomicBool) -> anyhow::Result<(Cluster<'a>, Record)> {
     let inherited = pending::load(&args.dir)?;
     let is_own = args.from.is_some();
-    if is_own {
-        pending::store(&args.dir, args.from.as_deref())?;
-    } else {
-        args.from.clone_from(&inherited);
+    if let Some(backup) = &args.from {
+        pending::store(&args.dir, Some(&Pending::new(&args.dir, backup)?))?;
+    } else if let Some(inherited) = &inherited {
+        args.from = inherited.backup_if_due(&args.dir)?;
     }
     match start::bring_up(args, site, stop) {
         Ok((cluster, record)) => pending::store(&cluster.dir_handle.own_path(), None).map(|()| (cluster, record)),
-        Err(error) if stop.load(Ordering::SeqCst) => Err(error),
-        Err(error) if is_own => pending::store(&args.dir, inherited.as_deref()).and(Err(error)),
-        Err(error) if inherited.is_some() => Err(error.context(format!(
+        Err(error) if args.from.is_none() => Err(error),
+        Err(error) if stop.load(Ordering::SeqCst) => {
+            let path = pending::path_in(&args.dir);
+            tracing::info!("the next run starts from the same backup, unless you delete {}", path.display());
+            Err(error)
+        }
+        Err(error) if is_own => pending::store(&args.dir, inherited.as_ref()).and(Err(error)),
+        Err(error) => Err(error.context(format!(
             "cannot take the place of a run that was stopped while it started from a backup. To go on without that, delete {}",
             pending::path_in(&args.dir).display()
         ))),
-        Err(error) => Err(error),
     }
 }
 

@@ -97,6 +97,13 @@ fn third_level() -> Level {
     Level::THIRD
 }
 
+/// Tells a run from the folder's others, and by its random mark from those of other folders.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct RunId {
+    pub number: u64,
+    mark: String,
+}
+
 /// The cluster as its backup has left it.
 pub struct Saved {
     /// What the disks must hold if the next run is to use them.
@@ -123,6 +130,10 @@ impl Record {
             path.display()
         );
         Ok(Some(Record { dir: dir.into(), ..record }))
+    }
+
+    pub fn id(&self) -> RunId {
+        RunId { number: self.run, mark: self.mark.clone() }
     }
 
     pub fn draw_mark(&self) -> Marks {

@@ -139,6 +139,28 @@ fn the_next_run_takes_the_place_of_one_that_was_stopped_while_it_started_from_a_
 }
 
 #[test]
+fn a_stopped_start_from_a_backup_undoes_no_later_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    count_in_run(folder, "", 1);
+    shell(folder, "cp state/run-1.backup first; cp -a state before");
+    count_in_run(folder, "", 10);
+    let mut run = start_founding_with(folder, "--from first");
+    kill_process(Pid::from_child(&run.0), Signal::TERM).unwrap();
+    assert_eq!(run.exit_code(), Some(75));
+    shell(folder, "cp state/from.json .");
+    assert_eq!(count_in_run(folder, "", 100), 101);
+
+    // As in a folder that was copied over an earlier copy.
+    shell(folder, "cp from.json state");
+    assert_eq!(count_in_run(folder, "", 0), 101);
+    assert!(!folder.join("state/from.json").exists());
+
+    shell(folder, "rm -r state; mv before state; cp from.json state");
+    assert_refused(folder, "", "from another time or folder");
+}
+
+#[test]
 fn a_folder_of_backups_that_was_purged_counts_as_missing() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
