@@ -2,11 +2,13 @@
 //!
 //! A command keeps the [`Draft`] of its point in its shelf from the start, locked, and publishes it by renaming it.
 //!
-//! > **Invariant.** Another's shelf is deleted only if its point does not exist after its draft is gone. So it never becomes that
-//! > point, even on a share whose locks do not reach from one machine to another.
+//! > **Invariant.** Another's shelf is deleted only if its point does not exist after its draft was taken from it. So it never becomes
+//! > that point, even on a share whose locks do not reach from one machine to another.
+//!
+//! Release 0.4.0 makes its draft only at the end, so nothing shows that it is dead. Its shelves stay until another has made the point.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FlockOperation, flock};
@@ -16,6 +18,8 @@ use super::part::{Part, Shelf, naming};
 use super::point::Point;
 
 const DRAFT: &str = "draft";
+/// A draft that was taken from its command. It is deleted last, so a deletion that is cut short goes on the next time.
+const VOID_DRAFT: &str = "void";
 
 pub type Draft = NamedTempFile;
 
@@ -43,19 +47,16 @@ pub fn delete_dead_rivals(folder: &Path, own: Shelf) -> io::Result<()> {
 }
 
 fn delete_if_dead(folder: &Path, shelf: Shelf) -> io::Result<()> {
-    // A command that has no draft yet has no parts either, so none of these is its.
-    let (files, draft) = (paths_in(&shelf.path(folder))?, shelf.path(folder).join(DRAFT));
-    match File::open(&draft) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        opened => {
-            flock(opened?, FlockOperation::NonBlockingLockShared)?;
-            fs::remove_file(&draft)?;
-        }
+    let [draft, void] = [DRAFT, VOID_DRAFT].map(|name| shelf.path(folder).join(name));
+    if !void.try_exists()? {
+        flock(File::open(&draft)?, FlockOperation::NonBlockingLockShared)?;
+        fs::rename(&draft, &void)?;
     }
     if Point::numbers(folder)?.contains(&shelf.point) {
         return Ok(());
     }
-    files.iter().filter(|it| **it != draft).try_for_each(fs::remove_file)?;
+    paths_in(&shelf.path(folder))?.iter().filter(|it| **it != void).try_for_each(fs::remove_file)?;
+    fs::remove_file(void)?;
     fs::remove_dir(shelf.path(folder))
 }
 
@@ -97,17 +98,30 @@ mod tests {
             fs::write(Part::new(shelf, 0).path(folder), "lines").unwrap();
             (shelf, draft)
         };
-        let [(published, draft), (alive, _held), (dead, left), (draftless, deleted)] =
+        let [(published, draft), (alive, _held), (dead, left), (half_deleted, taken)] =
             [(1, 1), (2, 2), (2, 3), (2, 4)].map(|(point, id)| begin(point, id));
         draft.persist(folder.join("point-1")).unwrap();
         // A process that another test is starting may share the descriptor just now.
         flock(&left, FlockOperation::Unlock).unwrap();
-        drop(deleted);
+        taken.persist(half_deleted.path(folder).join(VOID_DRAFT)).unwrap();
         (1..=2).for_each(|point| delete_dead_rivals(folder, Shelf { point, id: 9 }).unwrap());
-        let files =
-            [published, alive, dead, draftless].map(|it| paths_in(&it.path(folder)).ok().map(|it| it.len()));
+        let files = [published, alive, dead, half_deleted]
+            .map(|it| paths_in(&it.path(folder)).ok().map(|it| it.len()));
         assert_eq!(files, [Some(1), Some(2), None, None]);
         // Where locks do not reach, it may have been alive.
         assert!(left.persist_noclobber(folder.join("point-2")).is_err());
+    }
+
+    #[test]
+    fn the_shelf_of_an_earlier_release_stays_until_another_has_made_its_point() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, earlier, own) = (folder.path(), Shelf { point: 1, id: 1 }, Shelf { point: 1, id: 2 });
+        let part = Part::new(earlier, 0).path(folder);
+        fs::create_dir(earlier.path(folder)).unwrap();
+        fs::write(&part, "lines").unwrap();
+        delete_dead_rivals(folder, own).unwrap();
+        assert!(part.exists());
+        delete_all_rivals(folder, own).unwrap();
+        assert!(!earlier.path(folder).exists());
     }
 }
