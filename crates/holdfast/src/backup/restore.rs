@@ -45,7 +45,7 @@ pub struct Backup {
 /// A backup, that has been found to fit one cluster.
 pub struct Restore {
     backup: Backup,
-    scribe: Scribe,
+    books: Books,
 }
 
 impl Backup {
@@ -106,10 +106,10 @@ impl Backup {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
         self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
-        Ok(Restore {
-            scribe: Scribe::new(Books::of(layout).grown_to(space_bytes), &self.roots)?,
-            backup: self,
-        })
+        let books = Books::of(layout).grown_to(space_bytes);
+        // The roots must fit too. Their pages are too many to keep.
+        Scribe::root_pages(books, &self.roots).try_for_each(|pages| pages.map(drop))?;
+        Ok(Restore { backup: self, books })
     }
 }
 
@@ -167,7 +167,8 @@ impl Restore {
         mut stage: Stage,
         progress: Progress<'_>,
     ) -> Result<(), BackupError> {
-        let Restore { backup, mut scribe } = self;
+        let Restore { backup, books } = self;
+        let mut scribe = Scribe::new(books);
         let done = AtomicU64::new(0);
         let all = backup.summary.data_bytes + backup.summary.changed_bytes;
         let is_wanted =
@@ -229,7 +230,14 @@ impl Restore {
             if summary.checksum != backup.summary.checksum {
                 return Err(CHANGED);
             }
-            sections_of(scribe.last_pages()?).into_iter().try_for_each(send)
+            let mut held = scribe.last_pages()?;
+            for pages in Scribe::root_pages(books, &backup.roots) {
+                held.extend(pages?);
+                if held.len() >= BOOK_PAGES_AT_ONCE {
+                    sections_of(std::mem::take(&mut held)).into_iter().try_for_each(&mut send)?;
+                }
+            }
+            sections_of(held).into_iter().try_for_each(send)
         })?;
         stage.end(space)
     }

@@ -1,5 +1,7 @@
 //! Writing new books for blocks that come in address order, with only a few pages in memory at a time.
 
+use std::collections::BTreeMap;
+
 use holdfast_wire::space::RUN_BYTES;
 use rustc_hash::FxHashSet;
 
@@ -21,14 +23,26 @@ pub(crate) struct Scribe {
 }
 
 impl Scribe {
-    pub fn new(books: Books, roots: &Roots) -> Result<Scribe> {
-        let mut transcript = Transcript { books, paper: Sheets::new() };
-        for (name, value) in roots {
-            if !block_on(roots::set(&books, &mut transcript, name, *value))? {
-                return Err(Error::NoSpace("there are too many roots for so few homes".into()));
-            }
+    pub fn new(books: Books) -> Scribe {
+        let transcript = Transcript { books, paper: Sheets::new() };
+        Scribe { transcript, run: 0, span: 0..0, entries: Vec::new(), used_bytes: 0 }
+    }
+
+    /// The pages of these roots, one slot's at a time. They share none with each other, nor with the blocks.
+    pub fn root_pages(books: Books, roots: &Roots) -> impl Iterator<Item = Result<Sheets>> {
+        let mut slots = BTreeMap::<u64, Vec<_>>::new();
+        for root in roots {
+            slots.entry(roots::neighbour(&books, &root.0)).or_default().push(root);
         }
-        Ok(Scribe { transcript, run: 0, span: 0..0, entries: Vec::new(), used_bytes: 0 })
+        slots.into_values().map(move |roots| {
+            let mut transcript = Transcript { books, paper: Sheets::new() };
+            for (name, value) in roots {
+                if !block_on(roots::set(&books, &mut transcript, name, *value))? {
+                    return Err(Error::NoSpace("there are too many roots for so few homes".into()));
+                }
+            }
+            Ok(transcript.paper)
+        })
     }
 
     /// How many pages it holds.

@@ -8,6 +8,7 @@ use super::*;
 use crate::heap::allocator::{alignment, rounded};
 use crate::heap::block::Block;
 use crate::heap::books::Era;
+use crate::heap::roots::RootValue;
 use crate::heap::{Merger, Roots, Scribe, Sheets, Transcript, survey};
 
 fn sizes() -> impl Strategy<Value = u64> {
@@ -17,6 +18,19 @@ fn sizes() -> impl Strategy<Value = u64> {
 fn without_zeroes(mut pages: Sheets) -> Sheets {
     pages.retain(|_, bytes| bytes.iter().any(|&byte| byte != 0));
     pages
+}
+
+#[test]
+fn a_scribe_writes_the_roots_a_few_pages_at_a_time_and_each_page_once() {
+    let books = Books::new(Shelves::new(9000 * MIB, 2), 9000 * MIB);
+    let root = |nth| (format!("root {nth:04}").into_bytes(), RootValue { addr: nth, ..RootValue::default() });
+    let roots = Roots::from_iter((1..5000).map(root));
+    let slots = Vec::from_iter(Scribe::root_pages(books, &roots).map(Result::unwrap));
+    let page_count: usize = slots.iter().map(Sheets::len).sum();
+    assert!(slots.iter().all(|pages| pages.len() < page_count / 8));
+    let mut made = Transcript { books, paper: Sheets::from_iter(slots.into_iter().flatten()) };
+    assert_eq!(made.paper.len(), page_count);
+    assert!(made.roots().unwrap() == roots);
 }
 
 proptest! {
@@ -30,7 +44,7 @@ proptest! {
     ) {
         let books = Books::new(Shelves::new(space, homes), space);
         let mut expected = Transcript { books, paper: Sheets::new() };
-        let mut scribe = Scribe::new(books, &Roots::new()).unwrap();
+        let mut scribe = Scribe::new(books);
         let (mut written, mut blocks, mut end) = (Vec::new(), Vec::new(), 0);
         for (gap, len) in steps {
             let len = rounded(len).unwrap();
