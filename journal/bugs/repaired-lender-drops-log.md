@@ -21,6 +21,6 @@ Outside a halt node 0 would now take node 1's whole state. A halted replica neve
 
 **Not chosen.** Putting the checkpoint off while peers keep asking would make a cut link decide what is lost. Keeping the entries in memory has no bound but the log's.
 
-**What remains.** A halted replica with sound files still writes a checkpoint when its node's log is near its limit, or the root could log nothing. That drops its entries too, in the real cluster as in a salvage, and `force` then reports them as missing.
+**What remains.** A halted replica with sound files still writes a checkpoint when its node's log is near its limit, or the root could log nothing. That drops its entries too, in the real cluster as in a salvage, and `force` then reports them as missing ([halted-lender-drops-log](halted-lender-drops-log.md)).
 
 **Test.** `a_halted_replica_that_is_repaired_first_still_lends_its_entries` holds back node 0's questions until node 1 is repaired. It failed before the fix, with 9 entries missing.

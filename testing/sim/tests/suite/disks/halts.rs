@@ -529,6 +529,33 @@ fn a_halted_replica_that_is_repaired_first_still_lends_its_entries() {
     scene.assert_has_every_page();
 }
 
+/// Node 0 is right, and node 1 has the only intact copy of one of its entries.
+#[test]
+fn a_halted_replica_whose_nodes_log_is_long_still_lends_its_entries() {
+    let salvage = |is_log_long| {
+        let mut scene = Scene::with(Setup::new(3, 1, 2));
+        let first = scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        scene.assert_halted();
+        if is_log_long {
+            scene.world.ask_for_checkpoint(1, HOME);
+        }
+        scene.world.run_for(2 * SECOND);
+        lose_all_power(&mut scene.world);
+        scene.flip(0, "log", first + 5);
+        scene.restart_all();
+        scene.assert_halted();
+        scene.world.dismiss_oracle();
+        scene.salvage_with_holes_filled_by(0, &[1]);
+        (0..PAGES).filter(|&page| scene.has_page(page) != Ok(true)).count()
+    };
+    assert_eq!(salvage(false), 0);
+    let lost = salvage(true);
+    holdfast_known::known_issue("halted-lender-drops-log", "the salvage lacks", || {
+        assert!(lost == 0, "the salvage lacks {lost} commits");
+    });
+}
+
 #[test]
 fn a_halt_does_not_end_because_its_record_is_damaged() {
     assert_halt_outlasts_a_bad("record");
