@@ -44,7 +44,7 @@ class Array {
   T get(Section& section, uint64_t index) const {
     detail::Room<T> room;
     read(section, index, std::addressof(room.value()), 1);
-    return room.value();
+    return std::move(room.value());
   }
   void set(Section& section, uint64_t index, const T& value) const { write(section, index, &value, 1); }
 

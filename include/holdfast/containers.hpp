@@ -173,19 +173,27 @@ class Keyed : public WithCheckedKeys<Placed<Base, IfStateless<Local, Functions..
 
   auto insert(typename Base::node_type &&node) {
     require_one_side(*this, node);
+    check_order();
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(std::move(node));
   }
   auto insert(typename Base::const_iterator hint, typename Base::node_type &&node) {
     require_one_side(*this, node);
+    check_order();
     const Recount<Base> recount(*this, std::addressof(node));
     return Base::insert(hint, std::move(node));
   }
   template <class Source>
   void merge(Source &&source) {
     require_one_side(*this, source);
+    check_order();
     const Recount<Base> recount(*this);
     if (!source.empty()) Base::merge(source);
+  }
+
+ private:
+  void check_order() const {
+    if constexpr (!is_order_fixed<Base>(0)) check_stored_order<Base>(*this);
   }
 };
 

@@ -77,7 +77,7 @@ struct KeyBytes {
   static constexpr std::size_t declared_len = sizeof(K);
 
   explicit KeyBytes(Argument key) { std::memcpy(bytes, std::addressof(key), sizeof(K)); }
-  static K decode(const char *from, std::size_t) { return room_with<K>(from).value(); }
+  static auto decode(const char *from, std::size_t) { return std::move(room_with<K>(from).value()); }
   const char *data() const { return bytes; }
   std::size_t size() const { return sizeof(K); }
 
@@ -159,7 +159,7 @@ class Shown {
       std::size_t key_len;
       std::memcpy(&key_len, next, sizeof key_len);
       next += sizeof key_len;
-      entries.emplace_back(KeyBytes<K>::decode(next, key_len), room_with<V>(next + key_len).value());
+      entries.emplace_back(KeyBytes<K>::decode(next, key_len), std::move(room_with<V>(next + key_len).value()));
       next += key_len + sizeof(V);
     }
     return entries;

@@ -114,7 +114,13 @@ inline void forget_layout(const char *name) { detail::holdfast_plain_set_root(na
 template <class Body>
 auto atomically(Body body, Access access = Mode::writing, holdfast::detail::Place place = {}) {
   using Value = std::decay_t<decltype(body())>;
-  if constexpr (std::is_void_v<Value>) {
+  if constexpr (!std::is_invocable_v<const Body &> && std::is_trivially_copy_constructible_v<Body>) {
+    // Each try changes a copy, so that a mutable body's captures are no variables outside the section.
+    return atomically([&] {
+      Body own(body);
+      return own();
+    }, access, place);
+  } else if constexpr (std::is_void_v<Value>) {
     access = access.from(place);
     detail::holdfast_plain_run([](void *body) { (*static_cast<Body *>(body))(); }, std::addressof(body), &access);
   } else {
@@ -185,8 +191,14 @@ struct Call {
   // Only its twin runs.
   static void run(void *self) {
     Call &call = *static_cast<Call *>(self);
-    if constexpr (std::is_void_v<Value>) (*call.body)();
-    else ::new (static_cast<void *>(call.result.bytes)) Value((*call.body)());
+    if constexpr (std::is_void_v<Value>) {
+      (*call.body)();
+    } else {
+      // Not in place: the body's named result would be a variable outside the section.
+      holdfast::detail::Room<Value> made{};
+      ::new (static_cast<void *>(made.bytes)) Value((*call.body)());
+      call.result = made;
+    }
   }
 
   static hf_status send(hf_space *space, void *self) {

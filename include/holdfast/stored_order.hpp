@@ -131,8 +131,12 @@ void check_stored_order(const Container &container) {
     check_stored_order<Base>(*this);                                                                                \
     return static_cast<qualifier Same &>(*this).name(std::forward<First>(first), std::forward<More>(more)...);      \
   }
-#define HOLDFAST_BY_KEY(name, qualifier) \
-  HOLDFAST_CHECKED(name, qualifier, const Key &, ) HOLDFAST_CHECKED(name, qualifier, Key &&, ) HOLDFAST_CHECKED(name, qualifier, Any &&, class Any, )
+// Only a reference to const takes a bit-field or a packed field.
+#define HOLDFAST_BY_KEY(name, qualifier)                     \
+  HOLDFAST_CHECKED(name, qualifier, const Key &, )           \
+  HOLDFAST_CHECKED(name, qualifier, Key &&, )                \
+  HOLDFAST_CHECKED(name, qualifier, const Any &, class Any, ) \
+  HOLDFAST_CHECKED(name, qualifier, Any &&, class Any, std::enable_if_t<!std::is_reference_v<Any>, int> = 0, )
 #define HOLDFAST_LOOKUP(name) HOLDFAST_BY_KEY(name, ) HOLDFAST_BY_KEY(name, const)
 #define HOLDFAST_INSERTION(name)                                                                                                 \
   HOLDFAST_BY_KEY(name, )                                                                                                        \
@@ -147,6 +151,7 @@ template <class Parent, class Base>
 class CheckedKeys : public Parent {
   using Key = typename Base::key_type;
   using Element = typename Base::value_type;
+  using Hint = typename Base::const_iterator;
 
  public:
   using Parent::Parent;
@@ -168,11 +173,28 @@ class CheckedKeys : public Parent {
 
   template <class... Arguments>
   auto emplace(Arguments &&...arguments) { return checked().emplace(std::forward<Arguments>(arguments)...); }
+  template <class... Arguments>
+  auto emplace_hint(Hint hint, Arguments &&...arguments) { return checked().emplace_hint(hint, std::forward<Arguments>(arguments)...); }
   using Base::insert;
   auto insert(const Element &element) { return checked().insert(element); }
   auto insert(Element &&element) { return checked().insert(std::move(element)); }
   template <class First, class Second>
   auto insert(std::pair<First, Second> &&element) { return checked().insert(std::move(element)); }
+  template <class First, class Second>
+  auto insert(std::pair<First, Second> &element) { return checked().insert(element); }
+  template <class First, class Second>
+  auto insert(const std::pair<First, Second> &element) { return checked().insert(element); }
+  auto insert(Hint hint, const Element &element) { return checked().insert(hint, element); }
+  auto insert(Hint hint, Element &&element) { return checked().insert(hint, std::move(element)); }
+  template <class First, class Second>
+  auto insert(Hint hint, std::pair<First, Second> &&element) { return checked().insert(hint, std::move(element)); }
+  template <class First, class Second>
+  auto insert(Hint hint, std::pair<First, Second> &element) { return checked().insert(hint, element); }
+  template <class First, class Second>
+  auto insert(Hint hint, const std::pair<First, Second> &element) { return checked().insert(hint, element); }
+  void insert(std::initializer_list<Element> elements) { checked().insert(elements); }
+  template <class Iterator>
+  void insert(Iterator first, Iterator last) { checked().insert(first, last); }
 
   // Not by iterator: what that element points to may be gone already.
   using Base::erase;

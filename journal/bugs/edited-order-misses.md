@@ -1,7 +1,7 @@
 ---
 status: open
 kind: wrong
-summary: A C++ map or set whose comparison or hash has been edited misses keys, if the edit concerns too few of them to show in a sample of about 30. A `priority_queue` has no such check, and a process checks only the first few dozen containers of a type.
+summary: A C++ map or set whose comparison or hash has been edited misses keys, if the edit concerns too few of them to show in a sample of about 30. A process checks only the first few dozen containers of a type. A `priority_queue` has no such check, nor has `erase` or `extract` by iterator, which may crash if the hash was edited.
 workaround: Give the key's type a new `holdfast_tag` when you change its order or hash.
 tests: [`an_edit_of_a_comparison_that_concerns_few_keys_is_refused`](../../crates/ffi/tests/suite/containers.rs)
 ---
@@ -29,3 +29,6 @@ tests: [`an_edit_of_a_comparison_that_concerns_few_keys_is_refused`](../../crate
 **Why the rest is open.** Only all the keys could show every change, and reading those at each start would fetch the whole container. A `priority_queue`, and a standard container with `holdfast::allocator`, are the library's own classes, and have no place for the check.
 
 **Tests.** [edited_order.cpp](../../crates/ffi/tests/programs/cpp/containers/edited_order.cpp). `an_edit_of_a_comparison_that_concerns_few_keys_is_refused` is expected to fail.
+
+**What a test of the fix found.** A model showed that an `insert` of a named pair, of a range or with a hint had no check, so 100 keys became 188. Those have it now, as have `emplace_hint`, `merge` and node handles; see [edited_order.cpp](../../crates/ffi/tests/programs/cpp/containers/edited_order.cpp).
+And a bit-field or a packed field no longer compiled as a key, since the wrappers took it by a plain reference. They now take an lvalue as const; see [odd_types.cpp](../../crates/ffi/tests/programs/cpp/containers/odd_types.cpp).

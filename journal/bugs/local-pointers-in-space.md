@@ -1,7 +1,7 @@
 ---
 status: limit
 kind: unseen-code
-summary: A pointer to a process's own memory is saved if it is written with no type to show it, as from C or by `memcpy`, or in a type that `allow_pointers` exempts. So is one in a union or a variant to which no typed root leads, or in a small optional that the compiler takes apart, and with GCC 12 an array of them in a class that hides its fields. The next process crashes on it.
+summary: A pointer to a process's own memory is saved if it is written with no type to show it, as from C or by `memcpy`, or in a type that `allow_pointers` exempts. So is one in a union or a variant to which no typed root leads or that has it in an `Opaque` class, or in a small optional that the compiler takes apart, and with GCC 12 an array of them in a class that hides its fields. The next process crashes on it.
 workaround: Keep only pointers into the space there.
 tests: [`a_local_pointer_that_is_copied_as_bytes_is_not_saved`](../../crates/ffi/tests/suite/plain/mod.rs)
 ---

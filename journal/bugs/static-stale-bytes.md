@@ -14,3 +14,5 @@ status: fixed
 **Cost.** An initialiser that gets the section's block from a `HOLDFAST_PURE` function, and keeps it as a number, is no longer noticed. Every other way to that block is still stopped when it is read.
 
 **Test.** `a_statics_unused_bytes_keep_no_block`, in [surroundings.cpp](../../crates/ffi/tests/programs/cpp/containers/surroundings.cpp).
+
+**Another form.** A model found that with jemalloc a static vector's end pointer was taken for one into the section's next block, in 0.4.0 too. The end of a block that an initialiser has allocated now passes. The test is in [touching_blocks.cpp](../../crates/ffi/tests/programs/cpp/containers/touching_blocks.cpp).

@@ -15,3 +15,6 @@ Members with a copy constructor of their own, such as a string or a `unique_ptr`
 **Cost.** A program whose union has pointers into the space needs one line.
 
 **Test.** `a_root_does_not_lead_to_a_raw_pointer_in_a_union_or_a_variant`, in [layouts.rs](../../crates/ffi/tests/suite/layouts.rs).
+
+**What the fix broke.** A model that tested it found that a class described as `Opaque` stopped the build, if it had an anonymous union or lay in a variant. Such a class is now taken at the program's word, so a pointer in it [is not seen](local-pointers-in-space.md). The test is in [odd_types.cpp](../../crates/ffi/tests/programs/cpp/containers/odd_types.cpp).
+A standard class that may hide a pointer, as `std::minstd_rand` for GCC 12, is still refused in a variant: the compiler cannot tell it from a `string_view`. The message now says so, and names the type that `allow_pointers` needs.

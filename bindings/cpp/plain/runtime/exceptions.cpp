@@ -47,6 +47,21 @@ std::string describe(const std::exception_ptr &thrown) {
   }
 }
 
+// Whether the pointer at `at` is the end of one of these blocks, as a full vector's is: one of the two words before it leads into that.
+// With an allocator that has no headers, it is also the start of the next block.
+bool ends_block_of(const Ranges &blocks, const void *at) {
+  const auto word = [](const char *place) {
+    const char *value;
+    std::memcpy(&value, place, sizeof value);
+    return value;
+  };
+  const char *const place = static_cast<const char *>(at), *const end = word(place);
+  for (const char *before : {place - sizeof at, place - 2 * sizeof at}) {
+    if (blocks.covers(before, sizeof at) && address(word(before)) < address(end) && blocks.covers(word(before), end - word(before))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool has_visible_destructor(const ExceptionHeader &header) {
@@ -156,7 +171,7 @@ void Block::refuse_silent_undoing() {
   }
   for (const auto &[at, pointer] : thrown_pointers_) {
     if (!rescued_.covers(at, sizeof(void *)) || std::memcmp(at, &pointer.value, sizeof(void *)) != 0 || !is_present(at, pointer.row)) continue;
-    if (is_undone(pointer.value)) refuse_it("But the exception has a pointer or a reference to something that the section has made or changed. Give it a copy");
+    if (is_undone(pointer.value) && !ends_block_of(rescued_, at)) refuse_it("But the exception has a pointer or a reference to something that the section has made or changed. Give it a copy");
   }
 }
 

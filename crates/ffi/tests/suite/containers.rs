@@ -42,6 +42,11 @@ fn algorithms_and_assignments_do_what_they_do_on_standard_containers() {
 }
 
 #[test]
+fn bit_fields_opaque_classes_and_values_that_only_move_are_taken() {
+    run_in_each_build("odd_types");
+}
+
+#[test]
 fn a_map_refuses_a_comparison_or_hash_whose_code_has_changed() {
     run_in_each_build("edited_order");
 }
@@ -109,6 +114,18 @@ fn an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone() {
     known_issue("thrown-list-dangles", "is_dangling", || {
         run_limit("an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone")
     });
+}
+
+#[test]
+fn a_threads_constant_is_no_outer_variable() {
+    known_issue("harmless-revert-refused", "is_taken_for_outer", || {
+        run_limit("a_threads_constant_is_no_outer_variable")
+    });
+}
+
+#[test]
+fn the_end_of_a_block_is_no_pointer_into_the_next() {
+    run_in_each_build("touching_blocks");
 }
 
 #[test]

@@ -56,6 +56,18 @@ static void an_edited_comparison_or_hash_is_refused() {
   ON_EACH_MAP(map[{1, 2}] = 3);
   ON_EACH_MAP(map.insert({{1, 2}, 3}));
   ON_EACH_MAP(map.insert(std::make_pair(Lane<swapped>{1, 2}, 3)));
+  using Row = std::pair<Lane<swapped>, long>;
+  ON_EACH_MAP(Row row{}; map.insert(row));
+  ON_EACH_MAP(const Row row{}; map.insert(row));
+  ON_EACH_MAP(Row row{}; map.insert(map.end(), row));
+  ON_EACH_MAP(const Row row{}; map.insert(map.end(), row));
+  ON_EACH_MAP(map.insert(map.end(), Row{}));
+  ON_EACH_MAP(Row rows[2]{}; map.insert(rows, rows + 2));
+  ON_EACH_MAP(Row rows[2]{}; std::copy(rows, rows + 2, std::inserter(map, map.end())));
+  ON_EACH_MAP(map.insert({Row{}, Row{}, Row{}}));
+  ON_EACH_MAP(map.emplace_hint(map.end(), Row{}));
+  ON_EACH_MAP(std::decay_t<decltype(map)> none; map.merge(none));
+  ON_EACH_MAP(map.insert(decltype(map.extract(map.begin()))()));
   ON_EACH_MAP(map.emplace(Lane<swapped>{1, 2}, 3));
   ON_EACH_MAP(map.try_emplace({1, 2}, 3));
   ON_EACH_MAP(map.insert_or_assign({1, 2}, 3));

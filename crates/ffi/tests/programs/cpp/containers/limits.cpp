@@ -103,6 +103,20 @@ static void an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone() {
   CHECK(!is_dangling);
 }
 
-MAIN(CASE(an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone), CASE(an_edit_of_a_comparison_that_concerns_few_keys_is_refused),
+static void a_threads_constant_is_no_outer_variable() {
+  const Shared<long> count;
+  bool is_taken_for_outer = false;
+  try {
+    is_taken_for_outer = is_refused("undo_on_throw", [&] {
+      thread_local const std::vector<int> rates{1, 2, 3};
+      *count += rates[1];
+      throw std::range_error("full");
+    });
+  } catch (const std::range_error &) {
+  }
+  CHECK(!is_taken_for_outer);
+}
+
+MAIN(CASE(a_threads_constant_is_no_outer_variable), CASE(an_exception_takes_no_earlier_list_of_pointers_to_what_is_undone), CASE(an_edit_of_a_comparison_that_concerns_few_keys_is_refused),
      CASE(a_destroyed_fibers_section_runs_no_further_try), CASE(nor_does_its_call),
      CASE(a_debug_build_refuses_a_step_into_the_next_block), CASE(what_a_committed_section_printed_outlasts_its_process))

@@ -248,6 +248,26 @@ static void outer_variables_revert_only_on_request() {
   CHECK(count == 0 && loads.copy().empty());
 }
 
+static void a_bodys_result_and_captures_are_no_outer_variables() {
+  struct Receipt {
+    long id, price, left;
+  };
+  const Shared<long> sold;
+  const auto sell = [at = &*sold] {
+    Receipt receipt{};
+    receipt.id = ++*at;
+    if (*at > 0) throw std::range_error("sold out");
+    return receipt;
+  };
+  THROWS(std::range_error, plain::call(&*sold, sell));
+  const auto count_down = [at = &*sold, left = 3]() mutable {
+    while (left--) ++*at;
+    throw std::range_error("sold out");
+  };
+  THROWS(std::range_error, atomically(count_down));
+  CHECK(sold.copy() == 0 && atomically([next = 4]() mutable { return ++next; }) == 5);
+}
+
 struct Pointing {
   const long *load;
 };
@@ -283,4 +303,4 @@ static void one_that_points_to_what_is_undone_becomes_invalid() {
 MAIN(CASE(outer_variables_revert_only_on_request), CASE(one_that_points_to_what_is_undone_becomes_invalid),
      CASE(an_exception_arrives_intact_and_leaks_nothing), CASE(one_that_owns_what_is_undone_becomes_invalid),
      CASE(one_that_is_thrown_by_pointer_is_whole_or_invalid), CASE(what_was_moved_in_is_back_whatever_way_it_went), CASE(what_it_printed_appears_once),
-     CASE(a_call_is_undone_in_the_same_way))
+     CASE(a_call_is_undone_in_the_same_way), CASE(a_bodys_result_and_captures_are_no_outer_variables))
