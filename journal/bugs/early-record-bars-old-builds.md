@@ -12,3 +12,6 @@ status: fixed
 **Fix.** It has a place of its own, which no comparison sees. A new root takes its fields only if no other root gives those bytes another meaning. So the later build is the one that is refused.
 
 **Test.** `a_field_that_no_root_has_taken_bars_no_old_build`, in [new_fields.rs](../../crates/holdfast/tests/new_fields.rs).
+
+**What the fix broke.** A model that tested it had two builds record fields that filled all the spare bytes, before the old build made the root. That layout had no `Spare`, so no copy of it was kept, and all three builds were refused. A layout that has taken recorded fields is now always kept. The test is `early_records_that_fill_the_spare_bytes_bar_no_build`.
+A program of 0.4.0 still compares its own new fields with these records, and is refused if they contradict. A rebuild ends that.

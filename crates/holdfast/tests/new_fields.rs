@@ -177,6 +177,18 @@ fn a_field_is_recorded_for_each_root_of_that_name_that_an_old_build_makes_later(
 }
 
 #[test]
+fn early_records_that_fill_the_spare_bytes_bar_no_build() {
+    let cluster = Cluster::start(1, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    record::<with_cost::Job>(&space).unwrap();
+    record::<with_rest::Job>(&space).unwrap();
+    space.run(|section| section.root_or_create("shop", |_| Ok(first::Job::zeroed()))).unwrap();
+    open::<first::Job>(&space).unwrap();
+    open::<with_cost::Job>(&space).unwrap();
+    open::<with_rest::Job>(&space).unwrap();
+}
+
+#[test]
 fn a_field_that_no_root_has_taken_bars_no_old_build() {
     let (_cluster, space) = start(1);
     record::<with_cost::Shop>(&space).unwrap();

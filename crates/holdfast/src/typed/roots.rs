@@ -243,7 +243,14 @@ impl AsyncSection {
         } else {
             let ours = section.parse_layout(to.layout)?;
             let merged = section.with_early_record(name, &ours).await?;
-            (to.tag, Some(section.store_layout(name, &json_of(merged, to.layout)).await?))
+            let has_merged = merged.is_some();
+            let json = json_of(merged, to.layout);
+            let stored = section.store_layout(name, &json).await?;
+            if has_merged {
+                // The recorded fields may have left no spare bytes, though this program has some.
+                section.keep_layout(&json, true).await?;
+            }
+            (to.tag, Some(stored))
         };
         section.replace_root(name, old, RootValue { addr: addr.0, tag, layout }).await
     }
