@@ -16,3 +16,5 @@ A container's `in` reads its argument as the key's type, and raises if it is non
 **Cost.** A program that put such arrays into a set, or called `dict` on a map with keys of `u8`, gets a `TypeError` that says what to convert. Keeping a hash for them would have kept the silent miss for one of their two forms.
 
 **Tests.** [test_equality.py](../../bindings/python/tests/test_equality.py).
+
+**What the fix broke.** A model that tested it found that such a named tuple could not be stored, looked up or copied, and that a `Map` was unequal to a `dict` of them. A `pair` now takes any tuple of two, `copy` takes the named one, and a `Map` with structs as keys raises if it is compared with other tuples. A pair with an array of `u8` has no hash, as that array has none.

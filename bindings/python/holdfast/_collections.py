@@ -281,7 +281,9 @@ class Map(Collection, MutableMapping[K, T], shows="Map"):
         try:
             theirs = {self._encode_key(key): value for key, value in entries}
         except (TypeError, ValueError, OverflowError) as error:
-            if isinstance(error, Error):
+            # As a struct refuses to be compared with a tuple.
+            would_mislead = self._key_type.kind == "struct" and any(isinstance(key, tuple) for key, _ in entries)
+            if isinstance(error, Error) or (isinstance(error, TypeError) and would_mislead):
                 raise
             return False
         return len(theirs) == len(entries) and {key: self._decode(value) for key, value in self._scan_all()} == theirs

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ._encode import is_pair
 from ._keys import contents
 from ._layout import Field
 from ._objects import Opaque, Span, Struct, copy
@@ -40,16 +41,23 @@ def _in_order(near: Place, top: int) -> Iterator[Place]:
         yield from _in_order(node, right)
 
 
-class Pair(NamedTuple):
-    """A key that is a `std::pair`."""
-
+class _Halves(NamedTuple):
     first: Any
     second: Any
 
 
+class Pair(_Halves):
+    """A key that is a `std::pair`."""
+
+    #: What `holdfast.copy` copies.
+    _hf_struct: Struct
+
+
 def _hashable(key: Any) -> Any:
-    if isinstance(key, Struct) and key._hf_type.name == "pair" and list(key._hf_type.fields) == ["first", "second"]:
-        return Pair(_hashable(key._hf_get("first")), _hashable(key._hf_get("second")))
+    if isinstance(key, Struct) and is_pair(key._hf_type):
+        pair = Pair(_hashable(key._hf_get("first")), _hashable(key._hf_get("second")))
+        pair._hf_struct = key
+        return pair
     return copy(key) if isinstance(key, Span) else key
 
 

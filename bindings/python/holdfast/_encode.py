@@ -52,6 +52,10 @@ def require(value: object, wanted: Type) -> None:
         raise TypeError(f"a {value._hf_type} is no {wanted}: {why}")
 
 
+def is_pair(of: Type) -> bool:
+    return of.name == "pair" and list(of.fields) == ["first", "second"]
+
+
 def refuse_opaque(of: Type) -> None:
     if "opaque" in of.kinds:
         raise TypeError(f"only C++ can make or copy a {of}, since it is or contains a library's class")
@@ -117,6 +121,8 @@ class Encoder:
                 return patch._replace(is_partial=of.hides_fields)
             case "struct" if isinstance(value, Mapping):
                 return self._struct(value, of)
+            case "struct" if isinstance(value, tuple) and len(value) == 2 and is_pair(of):
+                return self._struct({"first": value[0], "second": value[1]}, of)
         raise TypeError(f"a {type(value).__name__} cannot be stored as {of}")
 
     def _admit(self, attempt: Try | None) -> None:

@@ -26,8 +26,9 @@ _TRACE_EVENTS = {"call", "line", "return", "exception", "opcode", "c_call", "c_r
 _INTERPRETERS_ERRORS = (GeneratorExit, StopIteration, StopAsyncIteration, MemoryError, RecursionError, queue.Empty)
 # These cannot fail.
 _HARMLESS_INSTRUCTIONS = {"RESUME", "JUMP_BACKWARD"}
-# A generator or a coroutine stands at one of these when `throw` or `close` reaches it.
-_SUSPENDING_INSTRUCTIONS = {"RETURN_GENERATOR", "POP_TOP", "YIELD_VALUE", "RESUME", "SEND", "CLEANUP_THROW"}
+# A generator or a coroutine stands at one of these when `throw` or `close` reaches it. From Python 3.13 it may also
+# stand at RESUME, but that is where most injected exceptions arrive.
+_SUSPENDING_INSTRUCTIONS = {"RETURN_GENERATOR", "POP_TOP", "YIELD_VALUE", "SEND", "CLEANUP_THROW"}
 _SUSPENDABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 # These call nothing, but may drop an object's last reference.
 _DROPPING_INSTRUCTIONS = {"POP_TOP", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF"}

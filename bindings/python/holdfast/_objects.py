@@ -203,6 +203,8 @@ def type_of(of: Object) -> Type:
 
 def copy(of: ObjectT) -> ObjectT:
     """An object's own bytes as they are now. They can be read after the try, but not what their pointers lead to."""
+    if isinstance(of, tuple):
+        of = getattr(of, "_hf_struct", of)
     return cast(ObjectT, target(Copied(of._hf_place.attempt, of._hf_bytes()), of._hf_type))
 
 

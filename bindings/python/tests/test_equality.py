@@ -5,7 +5,7 @@ from typing import Annotated
 
 import pytest
 
-from holdfast import Map, OrderedMap, Span, Struct, i32, i64, u8
+from holdfast import Map, OrderedMap, Span, Struct, copy, i32, i64, u8
 
 
 @pytest.mark.parametrize("kind", [Map, OrderedMap])
@@ -59,7 +59,17 @@ def test_a_cpp_container_finds_its_keys_or_raises(cluster, space, name):
         assert dict(book.weights)[60, 7] == 20 and dict(book.miles)[1, 2] == 3.5 and pair.second == 2
         assert set(book.rounds) == {(b"Al", (4, 5))}
 
+    def store_a_pair(section):
+        book = section.root(name)
+        ((pair, _),) = book.miles
+        book.best, book.tolls[pair] = pair, 5
+        assert book.best.second == 2 and book.tolls[copy(pair)] == 5
+        assert book.tolls == {pair: 5} and book.tolls == {(1, 2): 5} and book.tolls != {(2, 1): 5}
+        with pytest.raises(TypeError):
+            assert book.tolls == {(1, 2, 3): 5}
+
     flags = cluster.run("pkg-config", "--cflags", "--libs", "holdfast-plain").split()
     cluster.run("g++", "-std=c++20", Path(__file__).parent / "programs/book.cpp", *flags, "-o", "book")
     cluster.run("./book", name)
     space.run_read_only(body)
+    space.run(store_a_pair)

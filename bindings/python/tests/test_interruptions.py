@@ -264,7 +264,13 @@ def by_injection(_):
         pass
 
 
-@pytest.mark.parametrize("interrupt", [*RAISERS, by_injection])
+def by_injection_into_a_generator(_):
+    # Only C runs between the injection and the generator's next step.
+    threads, injected = [ctypes.c_ulong(threading.get_ident())] * 2, ctypes.py_object(TimeIsUp)
+    list(map(ctypes.pythonapi.PyThreadState_SetAsyncExc, threads, (injected for _ in threads)))
+
+
+@pytest.mark.parametrize("interrupt", [*RAISERS, by_injection, by_injection_into_a_generator])
 def test_no_retry_drops_the_exception_of_an_interruption(space, name, interrupt):
     def body(section):
         counter, before = read_what_goes_stale(space, section, name)

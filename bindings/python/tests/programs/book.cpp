@@ -1,4 +1,5 @@
 // `book NAME` stores containers whose keys are no plain numbers.
+#include <holdfast/collections.hpp>
 #include <holdfast/containers.hpp>
 
 struct Book {
@@ -7,6 +8,8 @@ struct Book {
   holdfast::unordered_map<holdfast::string, long> billed{{"Acme", 100}};
   holdfast::set<std::pair<holdfast::string, holdfast::vector<int>>> rounds{{"Al", {4, 5}}};
   holdfast::set<float> rates{0.1f};
+  std::pair<int, int> best;
+  holdfast::Map<std::pair<int, int>, long> tolls = tolls.create();
 };
 
 int main(int, char **argv) {
