@@ -218,6 +218,7 @@ The work was done by language models. Where an entry speaks of a tester, a reade
 - [bench-peers](decisions/bench-peers.md): making the peers fast
 
 ## Runs and reviews that found bugs
+- [checks-0.5](runs/checks-0.5.md): attempts to break 0.4.0 and then its fixes, the leads that are left, and what the fixes cost
 - [cold-pages-forced](runs/cold-pages-forced.md): the staged tests and the seeds with every page cold
 - [checks-0.4-core](runs/checks-0.4-core.md): attempts to break timelines and the upgrade to level 3, and their changed tests
 - [checks-0.4-library](runs/checks-0.4-library.md): attempts to break serials, roots, queues, unwatched calls and Python's interruptions, then the ordered map, locks, barriers, a queue's calls and spare bytes, and their changed tests
