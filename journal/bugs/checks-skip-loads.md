@@ -9,8 +9,10 @@ status: fixed
 
 **Cause.** A write to no block passes if a mark covers it, and a load's whole arena is under marks.
 
-**Fix.** The try notes its arenas, and refuses at once a write there that is in none of its own blocks.
+**Fix.** The try notes the runs that its blocks have reached, and refuses at once a write there that is in none of its own blocks.
 
 **Test.** `a_loads_write_past_its_new_block_is_refused`, in [checks.rs](../../crates/holdfast/tests/sections/checks.rs).
 
 **Cost.** None.
+
+**A regression: checks-refuse-hand-data.** The first fix noted whole arenas, and so refused data that a load placed by hand far from any block. A model that tested it found that. `a_loads_block_holds_nothing_that_the_load_wrote_by_hand_before`, in [loads.rs](../../crates/holdfast/tests/sections/loads.rs), makes such a write in the checking mode.

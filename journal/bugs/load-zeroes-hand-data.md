@@ -19,3 +19,7 @@ The record says in a spare word of its owner that it has those notes. So records
 **Test.** `a_load_changes_only_the_pages_that_its_blocks_have_had`, in [loads.rs](../../crates/holdfast/tests/sections/loads.rs).
 
 **Cost.** A record lists 1,272 arenas, where it listed 2,036. A load still takes whole pages, and one that loses after its chunks has zeroed those of its blocks.
+
+**A regression: load-keeps-earlier-write.** A model that tested this fix had a load write by hand beyond its blocks, and then allocate a block there. The write went to the try, which is enacted after the chunks, and so landed on top of the block.
+A load's blocks now stop short of any page of the arena that its try has read or written. If the write came even before the arena, the load is refused at its commit.
+The tests are `a_loads_block_holds_nothing_that_the_load_wrote_by_hand_before` and `a_load_is_refused_if_an_arena_comes_to_lie_under_what_it_has_written`.

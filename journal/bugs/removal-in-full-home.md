@@ -15,3 +15,6 @@ A home could instead set the pages that a try frees against its new ones. But it
 **Test.** [`removal-in-full-home`](../../testing/cases/cases/removal-in-full-home.py).
 
 **Cost.** One more try for such a section. One that is run by hand sees a conflict.
+
+**A regression: empty-leaves-overflow-stack.** A model that tested this fix emptied a large map in a full node, and the program's stack overflowed. A removal merged the empty leaves that were left by calling itself once for each.
+It now loops, and merges 256 at most. [`empty-leaves-overflow-stack`](../../testing/cases/cases/empty-leaves-overflow-stack.py) shows it.

@@ -14,6 +14,6 @@ After a fence it searches only the queues that are in use, and the last 1,024 th
 
 Forgetting every idle queue would have been simpler. But a program that claims once and then only watches, by `is_held` or `pop_wait`, would no longer get a dead worker's jobs back.
 
-**Test.** `a_program_that_has_used_many_locks_is_idle_and_still_gets_them_back`, in [searches.rs](../../crates/holdfast/tests/claims/searches.rs).
+**Test.** `a_program_that_has_used_many_locks_is_idle_and_still_gets_them_back`, in [searches.rs](../../crates/holdfast/tests/claims/searches.rs). Beside it, `a_lock_comes_back_with_no_search_of_the_100_000_that_were_used_before` bounds the messages that the program sends while it idles and five limits pass.
 
 **Cost.** Such a watcher is no longer served on a queue once it has used 1,024 others. A released lock keeps about 200 bytes until its limit would have passed, and is then searched once.

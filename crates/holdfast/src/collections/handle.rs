@@ -66,8 +66,8 @@ impl Handle {
         Ok(Handle { addr: 0, count, kind: kind as u32, key_bytes, value_bytes, version: LAYOUT_VERSION })
     }
 
-    pub(super) fn with_serial(mut self) -> Handle {
-        let serial = serial::draw();
+    pub(super) fn with_serial(mut self, section: &AsyncSection) -> Handle {
+        let serial = serial::draw(section.load.is_some());
         self.kind |= ((serial >> LOW_SERIAL_BITS) as u32) << KIND_BITS;
         self.version = SERIAL_VERSION | (serial as u32) << VERSION_BITS;
         self
@@ -75,7 +75,7 @@ impl Handle {
 
     /// Gives it `count` empty units and a serial.
     pub(super) async fn allocate(mut self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
-        self = self.with_serial();
+        self = self.with_serial(section);
         if self.is(Kind::Array) {
             self.key_bytes = self.count.min(PAGE) as u32;
         }

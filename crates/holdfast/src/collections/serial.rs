@@ -23,9 +23,21 @@ const DRAWN: u64 = 1 << 23;
 const OLD_SERIAL: u64 = 0xa7_c15e_93d2;
 /// A map with more first buckets has a seal, so that those cost nothing until they are used.
 const MAX_MARKED_BUCKETS: u64 = 64;
+/// All of these are set in a serial that a load draws, and in no other since release 0.5.0.
+const BY_LOAD: u64 = 0xf << (SERIAL_BITS - 4);
 
-pub(super) fn draw() -> u64 {
-    (chance::unshared() % (1 << SERIAL_BITS)) | DRAWN
+pub(super) fn draw(is_for_load: bool) -> u64 {
+    let serial = (chance::unshared() % (1 << SERIAL_BITS)) | DRAWN;
+    match (is_for_load, is_drawn_by_load(serial)) {
+        (true, _) => serial | BY_LOAD,
+        (false, true) => serial & !BY_LOAD,
+        (false, false) => serial,
+    }
+}
+
+#[inline]
+pub(crate) fn is_drawn_by_load(serial: u64) -> bool {
+    serial & BY_LOAD == BY_LOAD
 }
 
 impl Handle {
@@ -93,7 +105,7 @@ impl Handle {
     ) -> Result<()> {
         let found = Header::parse(line).serial;
         if found == self.serial_to_store() {
-            return Ok(());
+            return section.expect_published(self.addr(), found).await;
         }
         if found != 0 || self.serial().is_some() && !self.has_seal() {
             return Err(was_destroyed(self.addr()));

@@ -111,8 +111,11 @@ impl Checks {
         Ok(())
     }
 
-    pub fn note_arena(&mut self, arena: Bytes) {
-        self.own_blocks.insert(arena, Fate::Unused);
+    /// Call with the runs of a load's new block. Data may be placed by hand in its arena's other runs.
+    pub fn note_arena(&mut self, runs: Bytes) {
+        for gap in Vec::from_iter(self.own_blocks.gaps(&runs)) {
+            self.own_blocks.insert(gap, Fate::Unused);
+        }
     }
 
     pub fn note_seal(&mut self, seal: Bytes) {

@@ -54,9 +54,9 @@ impl AsyncSection {
         self.with_checks(|checks| note(checks, start..start + len))
     }
 
-    pub(super) fn check_arena(&mut self, arena: Bytes) {
+    pub(super) fn check_arena(&mut self, runs: Bytes) {
         if let Some(checks) = &mut self.checks {
-            checks.note_arena(arena);
+            checks.note_arena(runs);
         }
     }
 

@@ -15,6 +15,7 @@ mod key;
 mod load;
 mod long_reads;
 pub(crate) mod patrols;
+mod published;
 mod section;
 pub(crate) mod siblings;
 mod snapshot;
@@ -103,6 +104,7 @@ pub(crate) struct Attachment {
     pub(crate) sleepers: crate::sleepers::Sleepers,
     pub(crate) patrols: patrols::Patrols,
     pub(crate) hints: crate::hints::Hints,
+    published: published::Published,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -160,6 +162,7 @@ impl Space {
             sleepers: Default::default(),
             patrols: Default::default(),
             hints: Default::default(),
+            published: Default::default(),
             sweeper: Sweeper::default(),
             first_lane: Lane::start(
                 &cluster,

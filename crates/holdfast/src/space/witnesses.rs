@@ -80,7 +80,12 @@ impl Witnesses {
         self.recent.fill(None);
     }
 
-    fn note(&mut self, witness: Witness) {
+    #[inline]
+    pub fn is_recent(&self, witness: Witness) -> bool {
+        self.recent.contains(&Some(witness))
+    }
+
+    pub fn note(&mut self, witness: Witness) {
         self.recent.rotate_right(1);
         self.recent[0] = Some(witness);
     }
@@ -106,7 +111,7 @@ impl AsyncSection {
     /// Whether the witness needs no more asking. False says nothing.
     #[inline]
     pub(crate) fn has_heard(&mut self, witness: Witness) -> bool {
-        self.heap.witnesses.recent.contains(&Some(witness)) || self.holds_on_pinned_page(witness)
+        self.heap.witnesses.is_recent(witness) || self.holds_on_pinned_page(witness)
     }
 
     /// So a read-only try that goes round many arrays needs no future for each element.
@@ -119,7 +124,12 @@ impl AsyncSection {
                 Era::of(&word) == Some(Era::Old) && books::block_len(&word) >= Some(len)
             }
         };
-        let has_held = self.attempt.read_pinned(offset, &mut word[..len]) && holds(word);
+        let has_held = self.attempt.read_pinned(offset, &mut word[..len])
+            && holds(word)
+            && match witness.proof {
+                Proof::Seal { serial, .. } => self.knows_published(witness.collection, serial),
+                Proof::OldBlock { .. } => true,
+            };
         if has_held {
             self.heap.witnesses.note(witness);
         }
@@ -135,7 +145,11 @@ impl AsyncSection {
             Proof::Seal { addr, serial } => {
                 let mut word = [0; 8];
                 self.read(addr, &mut word).await?;
-                word == serial.to_le_bytes()
+                let holds = word == serial.to_le_bytes();
+                if holds && !self.knows_published(witness.collection, serial) {
+                    self.expect_published(witness.collection, serial).await?;
+                }
+                holds
             }
             // Boxed, so that the rare path does not make every operation's future larger.
             Proof::OldBlock { len, fit } => {

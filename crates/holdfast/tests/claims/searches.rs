@@ -131,3 +131,41 @@ fn a_program_that_has_used_many_locks_is_idle_and_still_gets_them_back() {
     drop(leaver);
     acquire(&space, locks[150], None);
 }
+
+/// Every search takes messages here, so these count them.
+#[test]
+fn a_lock_comes_back_with_no_search_of_the_100_000_that_were_used_before() {
+    const LOCKS: u64 = 100_000;
+    const THREADS: u64 = 8;
+    const PER_SECTION: u64 = 100;
+    let cluster = Cluster::start_with(1, 4, |layout| layout.space_bytes = 8 << 30);
+    let (watcher, mut options) = (attach(&cluster), holdfast::Options::default());
+    options.cache_mib = 0;
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(PATIENCE);
+    let use_some = || {
+        let locks: Vec<Lock> =
+            run(&space, |section| (0..PER_SECTION).map(|_| Lock::create(section)).collect());
+        run(&space, |section| {
+            locks.iter().try_for_each(|lock| {
+                let token = lock.acquire(section, NOW, Some(HOUR))?.unwrap();
+                lock.release(section, &token)
+            })
+        });
+    };
+    thread::scope(|scope| {
+        for _ in 0..THREADS {
+            scope.spawn(|| (0..LOCKS / THREADS / PER_SECTION).for_each(|_| use_some()));
+        }
+    });
+    let sent = || space.traffic().iter().map(|counters| counters.messages_sent).sum::<u64>();
+    let before = sent();
+    thread::sleep(Duration::from_secs(5));
+    for _ in 0..5 {
+        let lock = run(&space, Lock::create);
+        run(&space, |section| lock.acquire(section, NOW, Some(Duration::from_secs(1)))).unwrap();
+        until("the limit did not pass", || !watcher.run_read_only(|section| lock.is_held(section)).unwrap());
+    }
+    println!("SENT {}", sent() - before);
+    assert!(sent() - before < LOCKS / 10, "it has sent {} messages", sent() - before);
+}

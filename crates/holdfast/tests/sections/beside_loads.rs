@@ -279,34 +279,84 @@ fn a_cursor_is_right_or_refused_in_a_state_before_the_one_that_gave_it() {
     println!("{refused} parts were refused");
 }
 
+/// Whether each collection shows what the load has put there.
+fn use_each(all: All) -> [impl Fn(&mut Section) -> Result<bool>; 7] {
+    std::array::from_fn(|kind| {
+        move |section: &mut Section| {
+            Ok(match kind {
+                0 => all.array.to_vec(section)? == [0],
+                1 => all.map.get(section, &0)?.is_some(),
+                2 => all.names.get(section, &name_of(0))?.is_some(),
+                3 => all.ordered.get(section, &0)?.is_some(),
+                4 => all.queue.peek(section)?.is_some(),
+                5 => all.sharded.entries(section)?.len() == 1,
+                _ => !all.lock.is_held(section)?,
+            })
+        }
+    })
+}
+
 #[test]
-fn a_snapshot_from_before_a_load_refuses_the_handle_of_a_map_that_the_load_has_made() {
+fn a_section_from_before_a_load_refuses_the_handles_of_what_the_load_has_made() {
+    let (cluster, space, root, _) = start_with_version_0();
+    let reader = attach(&cluster);
+    reader.set_timeout(space.timeout());
+    // The next version makes all collections anew.
+    let version_3 = |section: &mut Section| {
+        let all = section.load(root)?;
+        section.store(root, &All { version: 3, ..all })
+    };
+    space.run(version_3).unwrap();
+    let (mut load, mut snapshots, mut sections) = (space.begin_load().unwrap(), Vec::new(), Vec::new());
+    let mut build = |load: &mut Section| {
+        change(load, root, &BTreeSet::new(), &BTreeSet::from([0]))?;
+        let mut commit = pin!(load.as_async().commit());
+        block_on(poll_fn(|context| {
+            snapshots.push(reader.snapshot(LONG)?);
+            for kind in 0..7 {
+                for mut section in [reader.begin_read_only()?, reader.begin()?] {
+                    if section.load(root).is_ok_and(|all| all.version == 3) {
+                        sections.push((kind, section));
+                    }
+                }
+            }
+            commit.as_mut().poll(context)
+        }))
+    };
+    while let Err(error) = build(&mut load) {
+        assert!(error.is_retryable() && load.retry().is_ok(), "{error}");
+    }
+    let uses = use_each(reader.run_read_only(|section| section.load(root)).unwrap());
+    // Before and after the process has seen them published.
+    for _ in 0..2 {
+        for (kind, use_it) in uses.iter().enumerate() {
+            for snapshot in &snapshots {
+                let early = snapshot.run(|section| {
+                    Ok::<_, Error>(section.load(root)?.version == 3 && use_it(section).is_ok())
+                });
+                assert_ne!(early, Ok(true), "a snapshot has read kind {kind}, which was not yet published");
+            }
+            assert_eq!(reader.run_read_only(use_it), Ok(true));
+            assert_eq!(reader.run(use_it), Ok(true));
+        }
+    }
+    for (kind, mut section) in sections {
+        assert!(
+            uses[kind](&mut section).is_err(),
+            "a section has read kind {kind}, which was not yet published"
+        );
+    }
+}
+
+#[test]
+fn a_process_reads_the_list_of_loads_only_at_its_first_use_of_what_a_load_has_made() {
     let cluster = Cluster::start(1, HOMES);
     let space = attach(&cluster);
-    space.set_timeout(Duration::from_secs(120));
-    let (mut load, mut snapshots) = (space.begin_load().unwrap(), Vec::new());
-    let map = loop {
-        let mut build = || {
-            let map = Map::<u64, u64>::create(&mut load, 0)?;
-            map.insert(&mut load, &1, &1)?;
-            load.root_set("map", map.addr())?;
-            let mut commit = pin!(load.as_async().commit());
-            block_on(poll_fn(|context| {
-                snapshots.push(space.snapshot(LONG)?);
-                commit.as_mut().poll(context)
-            }))
-            .map(|()| map)
-        };
-        match build() {
-            Ok(map) => break map,
-            Err(error) => assert!(error.is_retryable() && load.retry().is_ok(), "{error}"),
-        }
+    let create = |section: &mut Section| Map::<u64, u64>::create(section, 0);
+    let footprint = |map: Map<u64, u64>| {
+        space.run(|section| map.get(section, &1).map(|_| format!("{:?}", section.footprint()))).unwrap()
     };
-    let sees_it_early = |section: &mut Section| {
-        Ok::<_, Error>(section.root_get("map")?.is_null() && map.get(section, &1)?.is_some())
-    };
-    let is_seen_early = snapshots.iter().any(|snapshot| snapshot.run(sees_it_early) == Ok(true));
-    holdfast_known::known_race("later-handle-sees-load", "was not yet published", || {
-        assert!(!is_seen_early, "a snapshot has read a map that was not yet published")
-    });
+    let (loaded, ordinary) = (space.load(create).unwrap(), space.run(create).unwrap());
+    assert_ne!(footprint(loaded), footprint(ordinary));
+    assert_eq!(footprint(loaded), footprint(ordinary));
 }

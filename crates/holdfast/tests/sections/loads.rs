@@ -253,12 +253,23 @@ fn a_load_takes_more_short_stretches_than_one_record_lists() {
 
 #[test]
 fn a_load_changes_only_the_pages_that_its_blocks_have_had() {
+    load_beside_data_placed_by_hand(false);
+}
+
+#[test]
+fn a_checked_load_changes_only_the_pages_that_its_blocks_have_had() {
+    load_beside_data_placed_by_hand(true);
+}
+
+fn load_beside_data_placed_by_hand(is_checked: bool) {
     const PAGES: u64 = 2048;
     let cluster = Cluster::start(1, HOMES);
     let mut options = holdfast::Options::default();
     options.check_writes = Some(false);
     let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
     space.set_timeout(std::time::Duration::from_secs(120));
+    let loader = if is_checked { attach(&cluster) } else { space.clone() };
+    loader.set_timeout(space.timeout());
     // The load's record is an ordinary block, which then finds room below these.
     let words = Vec::from_iter((256..PAGES).map(|page| at(page * PAGE + 2048)));
     let low = space
@@ -268,7 +279,7 @@ fn a_load_changes_only_the_pages_that_its_blocks_have_had() {
         [32, 100_000].into_iter().flat_map(|len| ["dropped", "lost", "committed"].map(|it| (len, it)))
     {
         space.run(|section| words.iter().try_for_each(|&word| put(section, word, 77))).unwrap();
-        let mut load = space.begin_load().unwrap();
+        let mut load = loader.begin_load().unwrap();
         let block = load.alloc(len, Addr::NULL).unwrap();
         put(&mut load, block, 1).unwrap();
         let used = block..block + (len as u64).next_multiple_of(PAGE);
@@ -298,7 +309,7 @@ fn a_load_changes_only_the_pages_that_its_blocks_have_had() {
             space.run(|section| section.free(block)).unwrap();
         }
         // This sweeps, and the homes then reclaim what they will.
-        space
+        loader
             .load(|section| section.alloc(PAGE as usize, Addr::NULL).and_then(|it| section.free(it)))
             .unwrap();
         thread::sleep(std::time::Duration::from_millis(if len == 32 { 2000 } else { 0 }));
@@ -309,4 +320,40 @@ fn a_load_changes_only_the_pages_that_its_blocks_have_had() {
         };
         assert_eq!(space.run_read_only(count_lost), Ok(0), "a load of {len} bytes was {ending}");
     }
+}
+
+#[test]
+fn a_loads_block_holds_nothing_that_the_load_wrote_by_hand_before() {
+    const LEN: u64 = 512 << 10;
+    let cluster = Cluster::start(1, HOMES);
+    let space = attach(&cluster);
+    space.set_timeout(std::time::Duration::from_secs(120));
+    // The checking mode allows this write, which is in the arena and far from any block.
+    let write_then_alloc = |section: &mut Section| {
+        let word = section.alloc(32, Addr::NULL)? + LEN / 2;
+        bump(section, word, 77)?;
+        let block = section.alloc(LEN as usize, Addr::NULL)?;
+        section.write(block, &vec![1; LEN as usize]).map(|()| (word, block))
+    };
+    let (word, block) = space.load(write_then_alloc).unwrap();
+    let mut found = vec![0; LEN as usize];
+    space.run_read_only(|section| section.read(block, &mut found)).unwrap();
+    assert!(found.iter().all(|&byte| byte == 1));
+    assert_eq!(current(&space, word), 77);
+}
+
+#[test]
+fn a_load_is_refused_if_an_arena_comes_to_lie_under_what_it_has_written() {
+    let cluster = Cluster::start(1, HOMES);
+    let mut options = holdfast::Options::default();
+    options.check_writes = Some(false);
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    space.set_timeout(std::time::Duration::from_secs(120));
+    let len = space.len_bytes() / 4 * 3;
+    let write_then_alloc = |section: &mut Section| {
+        put(section, at(space.len_bytes() / 2), 77)?;
+        section.alloc(len as usize, Addr::NULL)
+    };
+    let loaded = space.load(write_then_alloc);
+    assert!(matches!(&loaded, Err(Error::Invalid(why)) if why.contains("allocate first")), "{loaded:?}");
 }

@@ -111,6 +111,11 @@ impl<P: Port> Try<P> {
         self.this.writes.page(page).map_or(0, |page| page.put_lines())
     }
 
+    /// Those that the try has written or added to.
+    pub fn written_pages(&self) -> impl Iterator<Item = PageNo> {
+        self.this.writes.pages().map(|(page, _)| page)
+    }
+
     /// Whether the try has written, added or zeroed anything.
     pub fn has_changes(&self) -> bool {
         !self.this.writes.is_empty()

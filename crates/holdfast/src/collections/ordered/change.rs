@@ -246,14 +246,27 @@ impl Tree {
 
     /// If the key's node at this height is sparse, merges it with a neighbour or evens the two out. Its parent may follow.
     async fn shrink(&self, section: &mut AsyncSection, key: &[u8], height: u8) -> Result<()> {
+        /// Later removals merge the rest of a longer row.
+        const MAX_MERGES: usize = 256;
+        // A neighbour that is empty was left so for want of room, and so may the next have been.
+        for _ in 0..MAX_MERGES {
+            if !self.shrink_once(section, key, height).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has merged two empty nodes.
+    async fn shrink_once(&self, section: &mut AsyncSection, key: &[u8], height: u8) -> Result<bool> {
         let node = self.locate(section, key, height, Part::Whole).await?;
         let entries = self.read_entries(section, &node).await?;
         if node.link == self.root {
-            return self.lower_root(section, node, entries).await;
+            return self.lower_root(section, node, entries).await.map(|()| false);
         }
         // Reading a wide leaf is too dear to repeat, so that one is dealt out.
         if width_of(node.link) == 0 && !is_sparse(self.level(height), &entries) {
-            return Ok(());
+            return Ok(false);
         }
         let above = height.wrapping_add(1);
         let mut parent = self.locate(section, key, above, Part::Header).await?;
@@ -267,19 +280,20 @@ impl Tree {
         } else if let Some(key) = after(&node.last).filter(|key| parent.covers(key)) {
             (node, self.locate(section, &key, height, Part::Whole).await?)
         } else {
-            return Ok(());
+            return Ok(false);
         };
         let mut entries = self.read_entries(section, &left).await?;
         entries.extend(self.read_entries(section, &right).await?);
         let (both, is_empty) = (Node { last: right.last.clone(), ..left }, entries.is_empty());
         let parts = self.deal(&both, &entries, Shares::Even)?;
-        let [(_, body)] = &parts[..] else { return self.even_out(section, parent, &right, parts).await };
+        let [(_, body)] = &parts[..] else {
+            return self.even_out(section, parent, &right, parts).await.map(|()| false);
+        };
         Box::pin(self.take(section, &parent, &right.first)).await?.ok_or_else(|| unsorted(&parent))?;
         section.free(addr_of(right.link)).await?;
         self.write(section, &both, body.clone())?;
         Box::pin(self.shrink(section, key, above)).await?;
-        // The neighbour was left empty for want of room, and so may the next have been.
-        if is_empty { Box::pin(self.shrink(section, key, height)).await } else { Ok(()) }
+        Ok(is_empty)
     }
 
     /// Puts `parts` in the place of `right` and its left neighbour.

@@ -29,7 +29,7 @@ pub async fn create(
     order: Order,
 ) -> Result<Handle> {
     order.check(key_bytes)?;
-    let mut map = Handle::new(Kind::OrderedMap, order.0, key_bytes, value_bytes)?.with_serial();
+    let mut map = Handle::new(Kind::OrderedMap, order.0, key_bytes, value_bytes)?.with_serial(section);
     map.addr = section.alloc(Tree::of(&map)?.node_bytes, Addr::NULL).await?.0;
     let tree = Tree::of(&map)?;
     tree.write(section, &tree.root_at(0), Vec::new()).map(|()| map)

@@ -65,7 +65,7 @@ impl Tree {
             let Some(node) = node.filter(|node| node.height == height && node.covers(key)) else { continue };
             match seen_at {
                 Some(seen_at) if source != Source::Reads && !section.has_reached(seen_at).await? => {}
-                _ => return Ok(node),
+                _ => return self.expect_published(section).await.map(|()| node),
             }
         }
         self.expect_live(section).await?;
@@ -73,7 +73,13 @@ impl Tree {
     }
 
     pub async fn expect_live(&self, section: &mut AsyncSection) -> Result<Node> {
-        self.read_header(section, self.root).await?.ok_or_else(|| was_destroyed(addr_of(self.root)))
+        let root =
+            self.read_header(section, self.root).await?.ok_or_else(|| was_destroyed(addr_of(self.root)))?;
+        self.expect_published(section).await.map(|()| root)
+    }
+
+    async fn expect_published(&self, section: &mut AsyncSection) -> Result<()> {
+        section.expect_published(addr_of(self.root), self.root[1]).await
     }
 
     /// Fetches side by side the leaves' buckets that these keys seem to belong in.

@@ -17,6 +17,8 @@ use crate::{Error, Result};
 
 /// A larger arena may be one block that is hardly written, on which huge pages would waste memory.
 const MAX_DENSE_BYTES: u64 = 256 << 20;
+/// Advice keeps the kernel from merging a mapping with its neighbours, and a process may have only some 65,000.
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 pub(super) struct Arena {
     pub data: Bytes,
@@ -61,7 +63,7 @@ impl Arena {
             })
         };
         let bytes = zeroed(len_of(&data))?;
-        if len_of(&data) <= MAX_DENSE_BYTES {
+        if (HUGE_PAGE_BYTES..=MAX_DENSE_BYTES).contains(&len_of(&data)) {
             let _ = bytes.advise(Advice::HugePage);
         }
         Ok(Arena {
@@ -226,5 +228,21 @@ fn copy(from: &[u8], into: &mut [u8]) {
     match (<&[u8; 8]>::try_from(from), <&mut [u8; 8]>::try_from(&mut *into)) {
         (Ok(from), Ok(into)) => *into = *from,
         _ => into.copy_from_slice(from),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_arenas_share_their_mappings() {
+        const ARENAS: u64 = 10_000;
+        let mappings = || std::fs::read_to_string("/proc/self/maps").unwrap().lines().count() as u64;
+        let before = mappings();
+        let _arenas = Vec::from_iter(
+            (0..ARENAS).map(|nth| Arena::new(nth * RUN_BYTES..(nth + 1) * RUN_BYTES).unwrap()),
+        );
+        assert!(mappings() < before + ARENAS, "{} more mappings", mappings() - before);
     }
 }

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use holdfast_client::Port;
+use holdfast_wire::space::RUN_BYTES;
 
 use self::arena::Arena;
 use self::private_heap::PrivateHeap;
@@ -33,6 +34,7 @@ use super::beside::Sections;
 use super::refuse_in_body_itself;
 use crate::chance::unshared;
 use crate::heap::allocator::rounded;
+use crate::heap::books::PAGE;
 use crate::heap::memory::Bytes;
 use crate::{AsyncSection, Error, Result, Section, Space};
 
@@ -147,7 +149,7 @@ impl AsyncSection {
         len: usize,
         access: impl FnOnce(&mut Arena),
     ) -> Option<Result<()>> {
-        let arena = self.load.as_mut()?.heap.used_arena_at(offset)?;
+        let arena = self.load.as_mut()?.heap.arena_to_access(offset)?;
         if len as u64 <= arena.data.end - offset && self.attempt.check().is_ok() {
             access(arena);
             return Some(Ok(()));
@@ -195,11 +197,21 @@ impl AsyncSection {
     pub(crate) async fn alloc_private(&mut self, len: u64) -> Result<Option<u64>> {
         self.check()?;
         let Some(len) = rounded(len).filter(|&len| len <= self.space().len_bytes()) else { return Ok(None) };
-        if let Some(start) = self.loading().heap.alloc(len) {
-            return Ok(Some(start));
+        let mut start = self.loading().heap.alloc(len);
+        if start.is_none() {
+            self.reserve(len).await?;
+            start = self.loading().heap.alloc(len);
         }
-        self.reserve(len).await?;
-        Ok(self.loading().heap.alloc(len))
+        if self.checks.is_some()
+            && let Some(start) = start
+            && let Some(end) = self.loading().heap.arena_at(start).map(|arena| arena.data.end)
+        {
+            // An overrun of a block that ends with its run lands in the next.
+            self.check_arena(
+                start / RUN_BYTES * RUN_BYTES..(start + len + 1).next_multiple_of(RUN_BYTES).min(end),
+            );
+        }
+        Ok(start)
     }
 
     /// The load's own reservations change the heap's books, so a try that had read those would lose for ever.
@@ -294,7 +306,6 @@ impl AsyncSection {
             }
         };
         let Some(data) = data else { return Ok(()) };
-        self.check_arena(data.clone());
         // In an older state, the try could find pointers to blocks that lay where the arena now does.
         self.catch_up().await?;
         let load = self.loading();
@@ -319,7 +330,16 @@ impl AsyncSection {
         self.catch_up().await?;
         let others = self.others();
         let mut shortage = Shortage::default();
-        let heap = std::mem::take(&mut self.loading().heap);
+        let mut heap = std::mem::take(&mut self.loading().heap);
+        // Such a write came before the arena did. It would be enacted after the chunks.
+        if let Some(page) =
+            self.attempt.written_pages().find(|page| heap.used_arena_at(page * PAGE).is_some())
+        {
+            return Err(Error::Invalid(format!(
+                "the load wrote to free memory at {}, and then got a block there: allocate first, and then write",
+                crate::Addr::at_offset(page * PAGE)
+            )));
+        }
         for record in &mut records {
             while let Err(error) = record.take_turn(&others, &heap).await {
                 if !matches!(error, Error::NoSpace(_)) || !self.make_room(&mut shortage).await? {

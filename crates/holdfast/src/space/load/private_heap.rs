@@ -10,7 +10,7 @@ use crate::heap::books::{CELL, PAGE};
 use crate::heap::memory::{Bytes, len_of};
 use crate::heap::patch::preferred_alignment;
 
-const FIRST_ARENA_BYTES: u64 = 1 << 20;
+pub(super) const FIRST_ARENA_BYTES: u64 = 1 << 20;
 /// After an arena that was shorter than wanted, only one in so many searches the whole space for a longer one.
 const ARENAS_PER_SEARCH: usize = 64;
 const HINTS: usize = 1 << 14;
@@ -55,6 +55,15 @@ impl PrivateHeap {
     #[inline]
     pub fn used_arena_at(&mut self, offset: u64) -> Option<&mut Arena> {
         self.arena_at(offset).filter(|arena| offset < arena.used_end)
+    }
+
+    /// The same, for a read or a write. One beyond those pages goes through the load's try, so no later block may reach its page.
+    #[inline]
+    pub fn arena_to_access(&mut self, offset: u64) -> Option<&mut Arena> {
+        if self.fresh.contains(&offset) && self.used_arena_at(offset).is_none() {
+            self.fresh.end = offset / PAGE * PAGE;
+        }
+        self.used_arena_at(offset)
     }
 
     /// What blocks have had of the arena that starts there.

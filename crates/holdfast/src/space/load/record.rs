@@ -13,7 +13,7 @@ use holdfast_wire::Epoch;
 use holdfast_wire::space::RUN_BYTES;
 
 use super::Sections;
-use super::private_heap::PrivateHeap;
+use super::private_heap::{FIRST_ARENA_BYTES, PrivateHeap};
 use crate::chance::unshared;
 use crate::heap::block::Block;
 use crate::heap::memory::{Bytes, Memory, len_of};
@@ -33,6 +33,7 @@ const MAX_ARENAS: u64 = (RECORD_BYTES - ARENAS_AT) / 16;
 const USED_AT: u64 = 20 << 10;
 /// The last line counts the chunks, so that rivals see the load get on. Only release 0.2.0 lists arenas there.
 const CHUNKS_AT: u64 = RECORD_BYTES - 64;
+const ARENAS_PER_SWEEP: usize = 128;
 
 /// A load's age, and a random number. The lesser keeps its memory. Release 0.2.0 never gives way, and leaves it zero.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -242,21 +243,32 @@ impl Record {
         Owner { turn: 0, arenas: 0, ..self.owner }.write(section, self.addr)
     }
 
-    /// Ends the load and frees its last arena or, if it has none, the record. The section has listed it, after `previous`.
+    /// Returns the arena's length.
+    async fn free_arena(&self, section: &mut AsyncSection, last: u64) -> Result<u64> {
+        let [start, end] = read_words(section, self.stored_arena(last)).await?;
+        Owner { turn: 0, arenas: last, ..self.owner }.write(section, self.addr)?;
+        let [used_bytes] = match self.owner.lists_use {
+            true => read_words(section, self.stored_use(last)).await?,
+            false => [u64::MAX],
+        };
+        if release(section, start..end, used_bytes).await? {
+            section
+                .books()
+                .entry_pages(&(start..end))
+                .into_iter()
+                .try_for_each(|pages| section.zero(pages))?;
+        }
+        Ok(end.saturating_sub(start))
+    }
+
+    /// Ends the load and frees its last arenas or, if it has none, the record. The section has listed it, after `previous`.
     pub async fn shrink(&self, section: &mut AsyncSection, previous: Option<&Record>) -> Result<()> {
-        if let Some(last) = self.owner.arenas.min(MAX_ARENAS).checked_sub(1) {
-            let [start, end] = read_words(section, self.stored_arena(last)).await?;
-            Owner { turn: 0, arenas: last, ..self.owner }.write(section, self.addr)?;
-            let [used_bytes] = match self.owner.lists_use {
-                true => read_words(section, self.stored_use(last)).await?,
-                false => [u64::MAX],
-            };
-            if release(section, start..end, used_bytes).await? {
-                section
-                    .books()
-                    .entry_pages(&(start..end))
-                    .into_iter()
-                    .try_for_each(|pages| section.zero(pages))?;
+        if self.owner.has_arenas() {
+            // Only short ones come in thousands.
+            for last in (0..self.owner.arenas.min(MAX_ARENAS)).rev().take(ARENAS_PER_SWEEP) {
+                if self.free_arena(section, last).await? >= FIRST_ARENA_BYTES {
+                    break;
+                }
             }
             return Ok(());
         }

@@ -105,3 +105,21 @@ fn a_record_that_opens_after_its_load_was_dropped_is_swept() {
     block_on(sweeper::sweep(&others)).unwrap();
     assert_eq!(space.run_read_only(|section| block_on(record::unpublished(section.as_async()))), Ok(vec![]));
 }
+
+#[test]
+fn a_dead_loads_short_arenas_are_freed_many_to_a_section() {
+    let cluster = Cluster::start(1, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    space.set_timeout(Duration::from_secs(120));
+    let mut load = space.begin_load().unwrap();
+    let others = load.0.others();
+    let mut record = block_on(load.0.record(&others)).unwrap();
+    for _ in 0..100 {
+        block_on(record.reserve(&others, RUN_BYTES..=RUN_BYTES)).unwrap().unwrap();
+    }
+    let sweep_once = |section: &mut Section| {
+        block_on(record.shrink(section.as_async(), None))?;
+        block_on(record::unpublished(section.as_async())).map(|blocks| blocks.len())
+    };
+    assert_eq!(space.run(sweep_once), Ok(1), "more than the record is left");
+}
