@@ -35,7 +35,7 @@ The ceiling of [a slow leader's](../bugs/slow-leader-keeps-homes.md) expected fa
 ## Leads that nobody has traced
 - With a slot moving each second, no load of 750 MiB ended in 100 s, and six did without moves. 0.4.0 does the same.
 - A nearly full cold cluster took up to 54 s to refuse a wide write with a timeout of 20 s.
-- An overwrite of 8 MiB got `HF_NO_SPACE` on disks of 128 MiB that held 50 MiB, though the guarantees say that overwrites go on.
+- An overwrite of 8 MiB got `HF_NO_SPACE` on disks of 128 MiB that held 50 MiB, though the guarantees say that overwrites go on. So did a write of 1 MiB once in five runs, with 132 MiB on disks of 256; 0.4.0 passed four of four.
 - A backup's limit on writers took a program from 1,100 sections a second to 4.
 - 20,000 claims of a killed worker took 7.4 s to come back.
 - After a 256-fold growth with 128 homes, a large allocation took up to 1.8 s. With 256 homes, `status` showed no allocated size.
