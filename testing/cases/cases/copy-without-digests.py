@@ -3,7 +3,7 @@
 The trigger: the copying is cut short before the digests, the markers and the nodes' directories. In the control it has the digests."""
 from lab import *
 
-KNOWN = "copy-without-digests", "the copy serves [0]"
+KNOWN = ("copy-without-digests", "the copy serves [0]")
 
 
 def main(turn):

@@ -41,7 +41,6 @@ mod typed_ordered;
 mod typed_sync;
 
 pub use cursor::Cursor;
-pub(crate) use serial::is_drawn_by_load;
 pub use typed::{Array, Claim, Map, Queue, ShardedQueue, StringMap};
 pub use typed_ordered::{OrderedKey, OrderedMap};
 pub use typed_sync::{Barrier, Lock, Member, Token};

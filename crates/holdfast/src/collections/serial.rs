@@ -13,6 +13,7 @@ use holdfast_wire::space::LINE_BYTES;
 use super::block::Header;
 use super::handle::{Handle, Kind};
 use crate::heap::books::{GRANULE, PAGE};
+use crate::space::published::{BY_LOAD, is_drawn_by_load};
 use crate::space::witnesses::{Fit, Proof, Witness, was_destroyed};
 use crate::{Addr, AsyncSection, Ptr, Result, chance};
 
@@ -23,8 +24,6 @@ const DRAWN: u64 = 1 << 23;
 const OLD_SERIAL: u64 = 0xa7_c15e_93d2;
 /// A map with more first buckets has a seal, so that those cost nothing until they are used.
 const MAX_MARKED_BUCKETS: u64 = 64;
-/// All of these are set in a serial that a load draws, and in no other since release 0.5.0.
-const BY_LOAD: u64 = 0xf << (SERIAL_BITS - 4);
 
 pub(super) fn draw(is_for_load: bool) -> u64 {
     let serial = (chance::unshared() % (1 << SERIAL_BITS)) | DRAWN;
@@ -33,11 +32,6 @@ pub(super) fn draw(is_for_load: bool) -> u64 {
         (false, true) => serial & !BY_LOAD,
         (false, false) => serial,
     }
-}
-
-#[inline]
-pub(crate) fn is_drawn_by_load(serial: u64) -> bool {
-    serial & BY_LOAD == BY_LOAD
 }
 
 impl Handle {

@@ -15,7 +15,7 @@ mod key;
 mod load;
 mod long_reads;
 pub(crate) mod patrols;
-mod published;
+pub(crate) mod published;
 mod section;
 pub(crate) mod siblings;
 mod snapshot;

@@ -11,13 +11,20 @@ use rustc_hash::FxHashMap;
 
 use super::load::record;
 use super::witnesses::{Proof, Witness};
-use crate::collections::is_drawn_by_load;
 use crate::{Addr, AsyncSection, Error, Result};
 
 /// So threads that use different collections seldom meet at a lock.
 const PARTS: usize = 32;
 /// Beyond it, the part's are all forgotten.
 const MAX_COLLECTIONS_PER_PART: usize = 1 << 14;
+
+/// The top four of a serial's 40 bits. All are set in one that a load draws, and in no other since release 0.5.0.
+pub(crate) const BY_LOAD: u64 = 0xf << 36;
+
+#[inline]
+pub(crate) fn is_drawn_by_load(serial: u64) -> bool {
+    serial & BY_LOAD == BY_LOAD
+}
 
 /// The earliest time at which the process has seen each collection published.
 #[derive(Default)]
