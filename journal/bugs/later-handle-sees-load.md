@@ -21,3 +21,5 @@ A load's own try and an executor's runs skip it too, since they are validated wh
 
 **Cost.** A process's first use of each collection that a load has made reads the list of loads, and so needs that list's home. If the try writes, it can conflict with a load's step then. The same goes for one in 16 of the collections of 0.4.0.
 A process remembers about 500,000 such collections, and each later try takes a read lock to ask. A load's serial has 35 random bits, where others have 39.
+With 16 threads on five crowded cores, lookups in many loaded collections were slower than in 0.4.0: arrays by 1.8 to 3 times, maps by 1.4 to 1.9, and in tries that write by up to 1.8.
+The need for that home is [loaded-needs-lists-home](loaded-needs-lists-home.md).

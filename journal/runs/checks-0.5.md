@@ -21,9 +21,10 @@ The record reached nine more promises. Most of those on C++, Python, operations 
 | `041a57da` | C++ and Python | 7 | 4, and parts of two more |
 | | loads, maps and claims | 5 | 3 |
 | | runs, backups and the nodes' room | 3 | 2 |
+| `f4725f1d` | loads | 3 | 3 |
 
 So the fixes made about as many bugs as the first testers found, and none of those had failed a test. Each is in the file of the fix that made it, or has its own.
-**What was changed after `041a57da` has had no tester.** Nor have full books, ids and spills on small disks, which two testers only read.
+**Of what was changed after `041a57da`, only the loads have had a tester.** There, 1,050 loads and 145,000 reads showed no loss and no wrong answer. Full books, ids and spills on small disks were only read, by two testers.
 
 These held: 150,000 commits on cold pages with refused, slow and hung reads; an upgrade from 0.4.0 under load, with the way back; 274 restores beside faults, byte for byte; 277 points beside killed rivals;
 26 revocations under cuts; 115 killed and renamed runs; 700 loads of both releases under 104 faults; and 102 killed writers of wide tries.

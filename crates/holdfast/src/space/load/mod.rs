@@ -149,7 +149,13 @@ impl AsyncSection {
         len: usize,
         access: impl FnOnce(&mut Arena),
     ) -> Option<Result<()>> {
-        let arena = self.load.as_mut()?.heap.arena_to_access(offset)?;
+        let heap = &mut self.load.as_mut()?.heap;
+        if len == 0 {
+            // It touches no page, so at a block's end it must not cost the rest of the arena.
+            heap.arena_at(offset)?;
+            return self.attempt.check().is_ok().then_some(Ok(()));
+        }
+        let arena = heap.arena_to_access(offset)?;
         if len as u64 <= arena.data.end - offset && self.attempt.check().is_ok() {
             access(arena);
             return Some(Ok(()));
