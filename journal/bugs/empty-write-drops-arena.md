@@ -3,7 +3,7 @@ status: fixed
 ---
 # empty-write-drops-arena: empty writes in a load used up the space
 
-**Found by.** A model, which tested the fixes of loads. The fix of [load-loses-pages](load-loses-pages.md) had made it.
+**Found by.** A model, which tested the fixes of loads. `3f081724` had made it, and no release has it.
 
 **How it showed.** A load wrote no bytes at the end of each block of 4 KiB, and got `HF_NO_SPACE` after 23 blocks in an empty space of 1 GiB.
 

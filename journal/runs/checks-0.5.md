@@ -52,3 +52,5 @@ The ceiling of [a slow leader's](../bugs/slow-leader-keeps-homes.md) expected fa
 | `041a57da` | 65.9, 70.1, 71.3, 43.8 | 17 to 18, and 29 |
 
 During the last run the cores waited 96 s for their host, against under a second in the others. The fixes were timed only together, and not on several machines.
+
+One run of `bench/box --faults faulty` at `f4725f1d`, 300 s on a shared machine, had each of 12,559,658 acknowledged sections exactly once. Its slowest section took 1.1 s.
